@@ -39,6 +39,8 @@ The default stays true, because released clients restore a draft that way. A reb
 | Another subject's resolution reopened a discarded draft | The same | A 409, unless that resolution drops the draft too | `onlyTheAuthorsResolutionReopensADiscardedDraft` |
 | `land --resolved --require-unchanged` by another subject replaced the author's resolution | An independent tester of drafts (a model) | A client's rebase with required paths skipped the checks, from the time when it did not know its subject | `resolutionWithRequiredPathsDoesNotReplaceThatOfTheAuthor` |
 | The author's own delayed rebase reopened the draft that it had since discarded | A developer (a model) | Its `onto` precedes main's conflicting edit, so the exemption needs an `onto` with main's latest version of the files. Another result could not land | `delayedRebaseOfTheAuthorDoesNotReopenADiscardedDraft` |
+| That rule missed a file that main had renamed or that an amendment withdraws, and earlier nodes | A tester of the fix (a model) | It also covers the result's files, and the leader repeats it | `delayedRebaseDoesNotReopenADraftWhoseFileMainRenamed`, `leaderRejectsADelayedRebaseOfTheAuthorWithoutExpectations` |
+| Main shows nothing of a resolution onto a draft | A developer (a model) | The SDK asks as the author only after a rejection, so a lost request has no such rights. An HTTP client sends `as_author` itself | `DraftRetryTest.delayedRebaseDoesNotReopenADraftThatWasDiscardedOntoAnother` |
 | After any abandoned rebase, a later discard was unprotected | The same | Only the abandon of the change's newest draft counts | `earlierAbandonOfARebaseDoesNotPermitReopeningADiscardedDraft` |
 
 **Cost:** Every publication has expectations. An author's rebase of a draft that is not open reads main, and its history at the draft's files. The rebase of a superseded

@@ -26,8 +26,7 @@ public sealed interface LandRequest {
    * Lands a draft and the drafts below it, whole or not at all, as one changeset each.
    *
    * @param requireUnchanged checked since the stack's base, like the drafts' own
-   * @param requireOpen unless these drafts are open, the result is a conflict with no paths. No
-   *     rebase or commit can replace one between that check and the land
+   * @param requireOpen unless these drafts are open, the result is a conflict with no paths.
    */
   record OfDraft(
       String idempotencyKey,

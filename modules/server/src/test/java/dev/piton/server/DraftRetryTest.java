@@ -2,6 +2,7 @@ package dev.piton.server;
 
 import static dev.piton.testing.InMemoryRepository.AUTHOR;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
@@ -19,6 +20,8 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -50,6 +53,62 @@ class DraftRetryTest {
                   ? createFailingProxy(DraftService.class, repository.getDrafts())
                   : method.invoke(target, arguments);
             }));
+  }
+
+  private static <T> T createObservingProxy(Class<T> type, T target, Consumer<String> observer) {
+    return type.cast(
+        Proxy.newProxyInstance(
+            type.getClassLoader(),
+            new Class<?>[] {type},
+            (_, method, arguments) -> {
+              observer.accept(method.getName());
+              Object result = method.invoke(target, arguments);
+              return result instanceof DraftService drafts
+                  ? createObservingProxy(DraftService.class, drafts, observer)
+                  : result;
+            }));
+  }
+
+  /** The node handles the first request after the discard, when its client can send no other. */
+  @Test
+  void delayedRebaseDoesNotReopenADraftThatWasDiscardedOntoAnother(@TempDir Path directory)
+      throws Exception {
+    AtomicInteger remainingStageCount = new AtomicInteger(Integer.MAX_VALUE);
+    Consumer<String> observer =
+        method -> {
+          if (method.equals("stageDraft") && remainingStageCount.getAndDecrement() <= 0) {
+            throw PitonException.invalidRequest("the client has exited");
+          }
+        };
+    ChangesetId base = repository.landFiles(FileEdit.writeText("f", "base")).changeset();
+    try (TestServer server =
+            new TestServer(
+                directory, createObservingProxy(Repository.class, repository, observer));
+        HttpTransport transport = new HttpTransport(SSLContext.getDefault());
+        PitonClient client =
+            new PitonClient(ClientOptions.of(server.getUrl(), server.token), transport)) {
+      Caller caller = client.getCaller();
+      List<FileEdit> otherFiles = List.of(FileEdit.writeText("f", "other"));
+      ChangesetId draft =
+          client.createDraft(
+              caller, Change.of(base, AUTHOR, "m", List.of(FileEdit.writeText("f", "draft"))));
+      ChangesetId other = client.createDraft(caller, Change.of(base, AUTHOR, "m", otherFiles));
+      repository.landFiles(FileEdit.writeText("unrelated", "1"));
+      assertThatThrownBy(
+              () -> client.rebaseDraft(caller, draft, new Revision.Id(other), otherFiles))
+          .hasMessageContaining("changes nothing");
+
+      remainingStageCount.set(1);
+      assertThatThrownBy(() -> client.rebaseDraft(caller, draft, Revision.main()))
+          .hasMessageContaining("the client has exited");
+      assertThat(repository.getDrafts().readStatuses(List.of(draft)).getFirst().openDraft())
+          .isNull();
+
+      remainingStageCount.set(Integer.MAX_VALUE);
+      ChangesetId restored = client.rebaseDraft(caller, draft, Revision.main());
+      assertThat(repository.getDrafts().readStatuses(List.of(draft)).getFirst().openDraft())
+          .isEqualTo(restored);
+    }
   }
 
   @Test

@@ -27,11 +27,14 @@ import dev.piton.model.ChangesetId;
 import dev.piton.model.RepositoryPath;
 import dev.piton.query.merge.DraftRewriter;
 import dev.piton.query.read.Snapshot;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -533,6 +536,59 @@ class ResolvedDraftTest extends ClusterTestBase {
     replacement.join();
     assertThat(land.join()).isEqualTo(new LandResult.Conflict(List.of()));
     assertThat(store.readMain().changeset()).isEqualTo(GENESIS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void closureThatIsInFlightFailsALandThatRequiresThatDraftOpen(boolean isAbandon) {
+    ChangesetId draft = createDraft(GENESIS, "f");
+    ChangesetId required = createDraft(GENESIS, "g");
+    cluster.holdProposals();
+    CompletableFuture<?> closure =
+        isAbandon
+            ? startUpdate(new DraftUpdate.Abandon(required))
+            : Lands.startLand(store, new LandRequest.OfDraft("first", required));
+    waitUntil(() -> cluster.getPendingCount() == 1);
+    FutureTask<LandResult> land =
+        new FutureTask<>(() ->
+            store.land(ADMIN, new LandRequest.OfDraft("key", draft, List.of(), List.of(required))));
+    Thread thread = Thread.ofPlatform().start(land);
+    waitUntil(() ->
+        cluster.getPendingCount() == 2
+            || Stream.of(thread.getStackTrace())
+                .anyMatch(frame -> frame.getMethodName().equals("acquireLock")));
+    cluster.releaseProposals();
+
+    closure.join();
+    assertThat(land)
+        .succeedsWithin(Duration.ofMinutes(1))
+        .isEqualTo(new LandResult.Conflict(List.of()));
+  }
+
+  @Test
+  void delayedRebaseDoesNotReopenADraftWhoseFileMainRenamed() {
+    ChangesetId base = landOnTip(store, writeText("old", "base"));
+    ChangesetId draft = createDraft(base, "old");
+    ChangesetId earlierTip =
+        landOnTip(store, deleteFile("old"), writeFile("f", "base", null, "old"));
+    discardDraft(draft, landOnTip(store, MAIN_FILE));
+
+    assertThatThrownBy(() -> rebaseDraft(ADMIN, draft, earlierTip))
+        .hasMessageContaining("is closed");
+  }
+
+  @Test
+  void leaderRejectsADelayedRebaseOfTheAuthorWithoutExpectations() {
+    ChangesetId draft = createDraft(GENESIS, "f");
+    ChangesetId earlierTip = landOnTip(store, writeText("other", "1"));
+    discardDraft(draft, landOnTip(store, MAIN_FILE));
+    ChangesetId staged =
+        store.getDrafts().stageDraft(ADMIN, createChange(earlierTip, writeText("f", "draft")));
+    DraftUpdate publish =
+        new DraftUpdate.Publish(List.of(new DraftUpdate.Replacement(draft, staged)));
+
+    assertThatThrownBy(() -> store.getDrafts().updateDrafts(ADMIN, publish))
+        .hasMessageContaining("is closed");
   }
 
   @Test

@@ -27,7 +27,8 @@ import java.util.stream.Collectors;
  *   <li>A node before release 0.4.0 sends no expectations, and one of 0.4.0 only for the drafts
  *       below an open one.
  *   <li>A node before 0.5.0 ignores drop markers. No expectation covers a concurrent marker either.
- *   <li>A node before 0.6.0 lets any subject's resolution reopen a change.
+ *   <li>A node before 0.6.0 lets any subject's resolution reopen a change, and the owner's delayed
+ *       rebase.
  * </ul>
  */
 public final class LegacyPublications {
@@ -110,7 +111,11 @@ public final class LegacyPublications {
                   && replacement != null
                   && !status.landings().isEmpty()
                   && (isTopOpen || !hasExpectation(publish, top))
-              : !isOwner || isTopOpen;
+              : !isOwner
+                  || isTopOpen
+                  || (replacement != null
+                      && SupersededDrafts.isBaseOutdated(
+                          repository, ontoSequence, List.of(status.draft(), replacement)));
       if (needsMerge) {
         ChangesetId parent =
             replacement == null

@@ -302,19 +302,16 @@ final class StackRebase implements StackMerge.DraftSink {
     return repository.readChangeset(draft).description().subject().equals(caller.subject());
   }
 
-  /**
-   * Returns whether main has touched the draft's files after {@code onto}. The result then cannot
-   * land, and the request may be a delayed one that precedes the draft's resolution.
-   */
   private boolean isOntoOutdated(DraftStatus status) {
-    Ancestry main = Ancestry.readAncestry(repository, repository.readMain().changeset());
-    Set<RepositoryPath> paths =
-        Delta.readFiles(repository, repository.readChangeset(status.draft())).stream()
-            .map(FileChange::path)
-            .collect(Collectors.toSet());
-    return !main.readSteps(
-            paths, ontoStack.stack().getBaseSequence(), main.getTop().position(), false, 1)
-        .isEmpty();
+    return SupersededDrafts.isBaseOutdated(
+        repository,
+        ontoStack.stack().getBaseSequence(),
+        Stream.concat(
+                Stream.of(status.draft()),
+                replacements.stream()
+                    .filter(each -> each.source().equals(status.draft()))
+                    .map(DraftUpdate.Replacement::draft))
+            .toList());
   }
 
   /**

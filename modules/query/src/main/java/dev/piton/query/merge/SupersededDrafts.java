@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -83,6 +84,21 @@ final class SupersededDrafts {
       }
     }
     return false;
+  }
+
+  /**
+   * Returns whether main has touched a file of {@code drafts} after {@code baseSequence}. A rebase
+   * onto that base may then be a delayed one, which precedes a resolution.
+   */
+  static boolean isBaseOutdated(
+      Repository repository, long baseSequence, List<ChangesetId> drafts) {
+    Ancestry main = Ancestry.readAncestry(repository, repository.readMain().changeset());
+    Set<RepositoryPath> paths =
+        drafts.stream()
+            .flatMap(draft -> Delta.readFiles(repository, repository.readChangeset(draft)).stream())
+            .map(FileChange::path)
+            .collect(Collectors.toSet());
+    return !main.readSteps(paths, baseSequence, main.getTop().position(), false, 1).isEmpty();
   }
 
   /** An abandon does not account for the closing of a later draft. */

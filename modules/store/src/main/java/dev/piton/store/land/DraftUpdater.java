@@ -36,7 +36,11 @@ public final class DraftUpdater {
   private final ChangeRules rules;
   private final LogClient logClient;
   private final Admission admission;
-  private final ChangeLocks locks;
+  private final ChangeLocks locks = new ChangeLocks();
+
+  /** Orders every update with the lands that require a draft to be open. */
+  private final ChangeLocks landLocks;
+
   private final BiConsumer<Caller, DraftUpdate.Publish> publicationCheck;
 
   /**
@@ -47,9 +51,9 @@ public final class DraftUpdater {
       Storage storage,
       LogClient logClient,
       Admission admission,
-      ChangeLocks locks,
+      ChangeLocks landLocks,
       BiConsumer<Caller, DraftUpdate.Publish> publicationCheck) {
-    this.locks = locks;
+    this.landLocks = landLocks;
     this.publicationCheck = publicationCheck;
     this.objects = storage.getObjects();
     this.index = storage.getDrafts();
@@ -137,11 +141,26 @@ public final class DraftUpdater {
       throw PitonException.unavailable(
           "every store must be upgraded before this draft is rebased or abandoned");
     }
-    LogClient.awaitApplied(
-        update instanceof DraftUpdate.Publish publish
-            ? proposePublish(caller, publish, usesChangeRules)
-            : logClient.proposeEntry(new StoreCommand.UpdateDrafts(update, usesChangeRules), null),
-        LogClient.COMMIT_TIMEOUT);
+    List<ChangesetId> drafts =
+        switch (update) {
+          case DraftUpdate.Abandon(ChangesetId draft) -> List.of(draft);
+          case DraftUpdate.Publish publish -> publish.listSources();
+        };
+    Runnable release =
+        landLocks.acquireLock(
+            Set.of(), index.readChanges(drafts), Deadline.after(LogClient.LEADER_TIMEOUT));
+    CompletableFuture<LogClient.Outcome> outcome;
+    try {
+      outcome =
+          update instanceof DraftUpdate.Publish publish
+              ? proposePublish(caller, publish, usesChangeRules)
+              : logClient.proposeEntry(
+                  new StoreCommand.UpdateDrafts(update, usesChangeRules), null);
+    } catch (RuntimeException e) {
+      release.run();
+      throw e;
+    }
+    LogClient.awaitApplied(outcome.whenComplete((_, _) -> release.run()), LogClient.COMMIT_TIMEOUT);
   }
 
   /** The lock lasts as long as the proposal, which can outlast its request. */

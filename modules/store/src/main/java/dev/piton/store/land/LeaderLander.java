@@ -9,18 +9,21 @@ import dev.piton.api.Tip;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Digest;
 import dev.piton.model.PitonException;
+import dev.piton.query.read.DraftStack;
 import dev.piton.store.replication.LogClient;
 import dev.piton.store.replication.StoreCounters;
 import dev.piton.store.storage.DraftIndex;
 import dev.piton.store.storage.MainTable;
+import dev.piton.store.storage.ObjectTable;
 import dev.piton.store.storage.Storage;
 import java.lang.ref.SoftReference;
-import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +47,7 @@ final class LeaderLander implements AutoCloseable {
   private final MainTable main;
   private final LogClient logClient;
   private final Admission admission;
+  private final ObjectTable objects;
   private final DraftIndex drafts;
   private final ChangeLocks changeLocks;
   private final StoreCounters counters;
@@ -71,6 +75,7 @@ final class LeaderLander implements AutoCloseable {
     this.main = storage.getMain();
     this.logClient = logClient;
     this.admission = admission;
+    this.objects = storage.getObjects();
     this.drafts = storage.getDrafts();
     this.changeLocks = changeLocks;
     this.counters = counters;
@@ -93,8 +98,8 @@ final class LeaderLander implements AutoCloseable {
     try {
       Runnable release = admission.admitWrite(weight);
       var _ = attempt.completion.thenRun(release);
-      if (request instanceof LandRequest.OfDraft land && !land.requireOpen().isEmpty()) {
-        lockChanges(land.requireOpen(), attempt);
+      if (request instanceof LandRequest.OfDraft land) {
+        lockChanges(land, attempt);
       }
       return runAttempt(caller, request, key, attempt, Admission.isLarge(weight), deadline);
     } finally {
@@ -107,16 +112,29 @@ final class LeaderLander implements AutoCloseable {
   }
 
   /**
-   * Applies every earlier publication of the changes of {@code openDrafts}, and excludes later ones
-   * until {@code attempt} ends. Another leader ignores the lock, so the land is tied to this term.
+   * Applies every earlier update and land of the changes of {@code requireOpen}, and excludes later
+   * ones until {@code attempt} ends. Another leader ignores the lock, so such a land is tied to
+   * this term.
    */
-  private void lockChanges(List<ChangesetId> openDrafts, Attempt attempt) {
+  private void lockChanges(LandRequest.OfDraft land, Attempt attempt) {
+    Set<ChangesetId> landedChanges =
+        logClient
+            .readConfirmingAbsence(() -> DraftStack.readStack(objects::readChangeset, land.draft()))
+            .drafts()
+            .stream()
+            .map(draft -> drafts.findRow(draft.id()))
+            .filter(Objects::nonNull)
+            .map(DraftIndex.Row::change)
+            .collect(Collectors.toSet());
     Runnable release =
         changeLocks.acquireLock(
-            logClient.readConfirmingAbsence(() -> drafts.readChanges(openDrafts)),
-            Set.of(),
+            logClient.readConfirmingAbsence(() -> drafts.readChanges(land.requireOpen())),
+            landedChanges,
             Deadline.after(LogClient.LEADER_TIMEOUT));
     var _ = attempt.completion.thenRun(release);
+    if (land.requireOpen().isEmpty()) {
+      return;
+    }
     attempt.checkedTerm = logClient.getLeaderTerm();
     if (attempt.checkedTerm.isEmpty()) {
       throw PitonException.unavailable("the leader changed before the land");
