@@ -43,7 +43,11 @@ The default stays true, because released clients restore a draft that way. A reb
 | Main shows nothing of a resolution onto a draft | A developer (a model) | The SDK asks as the author only after a rejection, so a lost request has no such rights. An HTTP client sends `as_author` itself | `DraftRetryTest.delayedRebaseDoesNotReopenADraftThatWasDiscardedOntoAnother` |
 | After any abandoned rebase, a later discard was unprotected | The same | Only the abandon of the change's newest draft counts | `earlierAbandonOfARebaseDoesNotPermitReopeningADiscardedDraft` |
 
-**Cost:** Every publication has expectations. An author's rebase of a draft that is not open reads main, and its history at the draft's files. The rebase of a superseded
+**Cost:** Every publication has expectations. An author's rebase of a draft that is not open reads main, and its history at the draft's files. An SDK call that needs the author's rights takes two requests. The rebase of a superseded
 amendment merges twice. The example queue needs nodes of 0.6.0. If an upper draft's resolution must take effect in another subject's discarded draft, only that subject can make it.
+
+A request without `as_author: false`, as every one through a node before 0.6.0, is still the author's. If it arrives late and main has not touched its files after its `onto`,
+it equals a request to restore the draft, and does so. A subject that abandons its rebase may rebase the source again, also if the author has discarded that meanwhile:
+no draft was open, so the discard changed no state. The example queue names only open drafts.
 
 A 409 said that a rebase had dropped a draft which was moved to a base before its change's land. The message now names both causes.
