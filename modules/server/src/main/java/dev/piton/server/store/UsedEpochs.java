@@ -23,14 +23,12 @@ final class UsedEpochs {
 
   /** {@code marker} keeps the store from starting without data. */
   static void checkRecord(NodeConfig config, Path marker) throws IOException {
+    String joinStep = "delete " + marker + " and start this store";
     if (readRecord(config).contains(config.epoch())) {
-      throw createRejection(
-          config,
-          "has been restored on this machine before",
-          "delete " + marker + " and start this store");
+      throw createRejection(config, "has been restored on this machine before", joinStep);
     }
     if (Files.exists(StoreSettings.getLogMarkerFile(config))) {
-      throw createRejection(config, "has already run on this machine");
+      throw createRejection(config, "has already run on this machine", joinStep);
     }
   }
 
