@@ -11,6 +11,7 @@ import dev.piton.model.FileMode;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeDiff.Difference;
 import dev.piton.model.TreeValue;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -99,20 +100,20 @@ record Amendment(Ancestry base, Delta delta) {
             paths.stream()
                 .map(path -> new Difference(path, oldTree.getFile(path), newTree.getFile(path)))
                 .toList(),
-            composeRecords(own.records(), basePaths, paths)));
+            composeRecords(
+                own.records(),
+                basePaths,
+                locateFiles(content, own.records(), basePaths, oldTree, newTree),
+                paths)));
   }
 
-  /**
-   * Returns the draft's {@code records}, which refer to its parent, as records from the base.
-   *
-   * @param basePaths the path in the base of each file of the parent that the older version touches
-   */
-  private static RecordedRenames composeRecords(
+  /** Returns the draft's path of each file of the parent that either version may have moved. */
+  private static Map<RepositoryPath, RepositoryPath> locateFiles(
+      MergeContent content,
       RecordedRenames records,
       Map<RepositoryPath, Optional<RepositoryPath>> basePaths,
-      Set<RepositoryPath> changedPaths) {
-    Function<RepositoryPath, Optional<RepositoryPath>> locator =
-        path -> basePaths.getOrDefault(path, Optional.of(path));
+      PathValues baseTree,
+      PathValues draftTree) {
     Map<RepositoryPath, RepositoryPath> draftPaths = new HashMap<>(records.renames());
     for (RepositoryPath path : basePaths.keySet()) {
       if (!records.deletedPaths().contains(path)
@@ -121,6 +122,41 @@ record Amendment(Ancestry base, Delta delta) {
         draftPaths.putIfAbsent(path, path);
       }
     }
+    // The draft may have a file at both paths of the older version's rename. If that at the new
+    // path is still the renamed one, the other is an addition.
+    Set<RepositoryPath> takenPaths = new HashSet<>(draftPaths.values());
+    Set<RepositoryPath> sources = new HashSet<>();
+    List<Difference> differences = new ArrayList<>();
+    basePaths.forEach((path, basePath) ->
+        basePath
+            .filter(target ->
+                path.equals(draftPaths.get(path))
+                    && !takenPaths.contains(target)
+                    && draftTree.getFile(target) != null)
+            .ifPresent(target -> {
+              sources.add(path);
+              differences.add(new Difference(path, baseTree.getFile(target), null));
+              differences.add(new Difference(target, null, draftTree.getFile(target)));
+            }));
+    FileLocations locations = RenameFinder.detectRenames(content, differences, sources, Map.of());
+    draftPaths.keySet().removeAll(locations.paths().keySet());
+    draftPaths.keySet().removeAll(locations.unknownPaths());
+    return draftPaths;
+  }
+
+  /**
+   * Returns the draft's {@code records}, which refer to its parent, as records from the base.
+   *
+   * @param basePaths the path in the base of each file of the parent that the older version touches
+   * @param draftPaths the result of {@link #locateFiles}
+   */
+  private static RecordedRenames composeRecords(
+      RecordedRenames records,
+      Map<RepositoryPath, Optional<RepositoryPath>> basePaths,
+      Map<RepositoryPath, RepositoryPath> draftPaths,
+      Set<RepositoryPath> changedPaths) {
+    Function<RepositoryPath, Optional<RepositoryPath>> locator =
+        path -> basePaths.getOrDefault(path, Optional.of(path));
     Map<RepositoryPath, RepositoryPath> renames = new HashMap<>();
     Map<RepositoryPath, RepositoryPath> sources = new HashMap<>();
     records

@@ -259,7 +259,7 @@ final class RenameTrace {
       // A renamed file continues at its source.
       otherPaths.removeIf(
           path -> !files.containsKey(path) || records.findRenameSource(path) != null);
-      startAddedFiles(otherPaths, position);
+      startAddedFiles(otherPaths, step, position);
     }
   }
 
@@ -289,25 +289,26 @@ final class RenameTrace {
   }
 
   /**
-   * Ends the backward trace of {@code paths} at the first changeset of {@link #to} that writes
-   * each.
+   * Ends the backward trace of {@code paths}, which {@code step} added, at the latest earlier land
+   * of its change that added each, or else at {@code position}.
    */
-  private void startAddedFiles(Set<RepositoryPath> paths, long through) {
-    Set<RepositoryPath> remaining = new HashSet<>(paths);
-    long after = from.findCommonPosition(to);
-    List<Step> steps;
-    do {
-      steps = to.readSteps(remaining, after, through, false, MIN_PAGE_CHANGESET_COUNT);
-      for (Step step : steps) {
-        Set<RepositoryPath> newPaths =
-            findNewPaths(
-                step, RecordedRenames.readRecords(repository, step.changeset(), remaining));
-        newPaths.retainAll(remaining);
-        startFiles(newPaths, step.position());
-        remaining.retainAll(files.keySet());
-        after = step.position();
-      }
-    } while (!steps.isEmpty());
+  private void startAddedFiles(Set<RepositoryPath> paths, Step step, long position) {
+    if (!paths.isEmpty() && step.changeset().isDraft()) {
+      long after = from.findCommonPosition(to);
+      long through = Math.min(position - 1, to.stack().getBaseSequence());
+      repository.getDrafts().readStatuses(List.of(step.id())).stream()
+          .flatMap(status -> status.landings().reversed().stream())
+          .filter(landing -> landing.sequence() > after && landing.sequence() <= through)
+          .forEach(landing -> {
+            Step land = to.readStep(landing.sequence());
+            Set<RepositoryPath> newPaths =
+                findNewPaths(
+                    land, RecordedRenames.readRecords(repository, land.changeset(), paths));
+            newPaths.retainAll(paths);
+            startFiles(newPaths, land.position());
+          });
+    }
+    startFiles(paths, position);
   }
 
   /** Ends the backward trace of those {@code paths} that {@link #to} has at {@code position}. */

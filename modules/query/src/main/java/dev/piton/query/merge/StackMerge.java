@@ -34,7 +34,8 @@ final class StackMerge {
     ChangesetId recreateDraft(Header source, MergedTree tree, Map<RepositoryPath, FileEdit> edits);
 
     /**
-     * Reports the part of {@code source} that no resolution reviews.
+     * Reports the part of {@code source} that no resolution reviews. A later call replaces {@code
+     * reviewedPaths}.
      *
      * @param reviewedPaths the paths of its files that conflict, or that a resolution reuses
      * @param hasCleanEdits whether it changes a file that does not conflict
@@ -51,7 +52,10 @@ final class StackMerge {
    * @param deferredSources the deferred file from which the draft copied each of these paths
    */
   private record PendingDraft(
-      Header source, DraftMerge merge, Map<RepositoryPath, TrackedFile> deferredSources) {}
+      Header source,
+      DraftMerge merge,
+      Map<RepositoryPath, TrackedFile> deferredSources,
+      Set<RepositoryPath> reviewedPaths) {}
 
   private final Repository repository;
   private final DraftContent content;
@@ -169,7 +173,7 @@ final class StackMerge {
       top = sink.recreateDraft(draft, tree, edits);
     } else {
       retainedBytes += FILE_BYTES * result.getTrackedFiles().size() + merge.ours().getHeapBytes();
-      pendingDrafts.add(new PendingDraft(draft, merge, deferredSources));
+      pendingDrafts.add(new PendingDraft(draft, merge, deferredSources, reviewedPaths));
       content.flushBatch();
       if (!isTop && !edits.isEmpty()) {
         top = sink.stageTemporaryDraft(top, List.copyOf(edits.values()));
@@ -233,6 +237,17 @@ final class StackMerge {
           index == pendingDrafts.size() - 1
               ? trees.resolveTopDraft(topTree)
               : trees.resolveLowerDraft(index, draft.source.id());
+      // A shared resolution may take over a file that merged in this draft.
+      draft
+          .merge
+          .cleanFiles()
+          .forEach((path, file) -> {
+            if (file.value() != null
+                && !FileMerge.isSame(file.value(), next.tree().getFile(path))) {
+              draft.reviewedPaths.add(file.inputs().theirPath());
+            }
+          });
+      sink.recordMerge(draft.source, draft.reviewedPaths, false);
       sink.recreateDraft(
           draft.source,
           next.tree(),

@@ -261,18 +261,21 @@ final class StackRebase implements StackMerge.DraftSink {
   }
 
   private void checkSupersededDrafts() {
-    Set<ChangesetId> replacedDrafts =
-        replacements.stream().map(DraftUpdate.Replacement::source).collect(Collectors.toSet());
+    Map<ChangesetId, ChangesetId> newDrafts =
+        replacements.stream()
+            .collect(
+                Collectors.toMap(DraftUpdate.Replacement::source, DraftUpdate.Replacement::draft));
     reviewedPathsByDraft.forEach((status, paths) -> {
       if (status.state() == DraftState.OPEN || !isChecked(status)) {
         return;
       }
       // A resolution is a review, but only the owner's can reopen a change.
       if (draftsWithCleanEdits.contains(status.draft())
-          || (!isPreview && !isOwner(status) && replacedDrafts.contains(status.draft()))) {
+          || (!isPreview && !isOwner(status) && newDrafts.containsKey(status.draft()))) {
         SupersededDrafts.checkNotClosed(stack, status);
       }
-      if (!mayReplaceAmendment(status, paths)) {
+      if (!hasSameTrees(status.openDraft(), newDrafts.get(status.draft()))
+          && !mayReplaceAmendment(status, paths)) {
         SupersededDrafts.checkNotResolved(
             stack,
             ontoStack.stack().getBaseSequence(),
@@ -280,6 +283,17 @@ final class StackRebase implements StackMerge.DraftSink {
             paths.isEmpty() || mayReplaceResolution(status) ? paths : Set.of());
       }
     });
+  }
+
+  /** Returns whether two drafts make the same edits of one tree, as a repeated resolution does. */
+  private boolean hasSameTrees(@Nullable ChangesetId draft, @Nullable ChangesetId other) {
+    if (draft == null || other == null) {
+      return false;
+    }
+    Changeset first = repository.readChangeset(draft);
+    Changeset second = repository.readChangeset(other);
+    return first.root().equals(second.root())
+        && Delta.readParentRoot(repository, first).equals(Delta.readParentRoot(repository, second));
   }
 
   /**

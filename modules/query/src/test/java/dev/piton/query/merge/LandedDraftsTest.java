@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.piton.api.DraftStatus;
 import dev.piton.api.DraftUpdate;
+import dev.piton.api.FileEdit;
 import dev.piton.api.Revision;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
@@ -103,6 +104,21 @@ class LandedDraftsTest extends MergeTestBase {
 
     assertThat(listConflicts(amended))
         .containsExactly(deletesFile ? "f modify_delete" : "f content");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void amendmentThatKeepsBothPathsOfARenameLeavesTheEditOfMainAtTheNewOne(boolean isStub) {
+    ChangesetId first = createDraft(base, deleteFile("f"), copyFile("f", "g", TEXT));
+    String oldText = isStub ? "stub\n" : TEXT;
+    FileEdit edit = writeText("g", editText("2 amended"));
+    ChangesetId amended =
+        isStub ? amendDraft(first, edit, writeText("f", oldText)) : amendDraft(first, edit);
+    landDraft(first);
+    landFiles(writeText("g", editText("20 main")));
+
+    assertThat(readFiles(rebaseDraft(amended)))
+        .isEqualTo(Map.of("f", oldText, "g", editText("2 amended", "20 main")));
   }
 
   @Test

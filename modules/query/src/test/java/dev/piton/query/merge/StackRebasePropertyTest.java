@@ -173,6 +173,9 @@ class StackRebasePropertyTest {
           checkRefusal(refusal, expectedTrees, conflicts, conflictIds);
           return true;
         }
+        assertThat(readFiles(rebaseOnto(stackIds.getLast(), onto, resolutions)))
+            .as("the repeated resolution")
+            .isEqualTo(readFiles(top));
         checkResolutions(top, resolutions);
         checkMainEditsAreVisible(top, conflicts);
       }

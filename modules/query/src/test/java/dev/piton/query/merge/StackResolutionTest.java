@@ -473,6 +473,39 @@ class StackResolutionTest extends MergeTestBase {
   }
 
   @Test
+  void resolutionThatJoinsAFileOfALowerDraftCanBeCorrected() {
+    String notes = createLines("notes", 10);
+    String text = editText("2 lower");
+    ChangesetId parent = landFiles(writeText("notes", notes));
+    ChangesetId lower =
+        createDraft(parent, writeText("f", text), writeText("notes", notes + "lower\n"));
+    ChangesetId upper =
+        createDraft(lower, deleteFile("f"), copyFile("f", "g", text), writeText("upper", ""));
+    landFiles(
+        writeText("f", editText("2 main")), deleteFile("notes"), copyFile("notes", "g", notes));
+    FileEdit[] resolutions = {deleteFile("f"), writeText("g", text + notes + "lower\n")};
+    rebaseDraft(upper, resolutions);
+
+    assertThat(readFiles(rebaseDraft(upper, deleteFile("f"), writeText("g", text))))
+        .containsEntry("g", text);
+  }
+
+  @Test
+  void upperDraftEditsTheFileThatTheResolutionOfALowerOneKept() {
+    String text = createLines("new", 30);
+    ChangesetId lower = createDraft(base, writeText("new", text), writeText("lower", ""));
+    ChangesetId upper = createDraft(lower, writeText("new", "upper\n" + text));
+    landFiles(writeText("new", text + "earlier\n"));
+    landFiles(deleteFile("new"), copyFile("new", "g", text + "earlier\n"));
+    landFiles(writeText("new", text + "main\n"));
+    landDraft(rebaseDraft(lower, writeText("new", text + "main\n")));
+
+    assertThat(readFiles(rebaseDraft(upper)))
+        .containsEntry("g", text + "earlier\n")
+        .containsEntry("new", "upper\n" + text + "main\n");
+  }
+
+  @Test
   void renameOnBothSidesCanKeepTheOriginalPath() {
     ChangesetId draft = createDraft(base, deleteFile("f"), copyFile("f", "draft", TEXT));
     landFiles(deleteFile("f"), copyFile("f", "main", TEXT));
