@@ -52,7 +52,7 @@ An independent tester of this fix (a model) found three gaps:
 - A restored store had no marker until its first start, which could lack the volume. The restore now writes it.
 - A restore accepted an epoch that the marker named. It now rejects it. `HistoryIdentityTest.everyRestoreHasItsOwnEpochAndEmptiesTheCaches` checks both.
 
-**Cost.** A deliberate reset must also empty that directory. So must a first start whose only log is lost before it is replicated; the stores log that step. One byte in a probe response, which earlier releases ignore, and one synced file in each epoch. An existing unit must be
+**Cost.** A deliberate reset must also empty that directory. So must a first start whose only log is lost before it is replicated; the stores log that step. One byte in a probe response, and one synced file in each epoch. Earlier releases ignore both, so the check needs an upgraded majority. An existing unit must be
 replaced; until then the store logs a warning. The unit passes `systemd-analyze verify`, but was not run under systemd.
 
 **Tests.** `LogMarkerTest`, `HistoryIdentityTest.emptiedStoreWithItsNodeDirectoryServesNothingWithoutCaches`. `emptiedStoreServesNothingUntilItsDiskReturns` now deletes the marker,
