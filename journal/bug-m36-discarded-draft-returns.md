@@ -44,3 +44,6 @@ of its own, and stays if the rest then fails. Drops before 0.5.0, or through an 
 It does so under the lock of those changes, since no expectation covers a concurrent marker. That node repeats a rebase for 8 s after a conflict, and stages its drafts each time,
 so the leader's rejection is a 400. It costs one read index, and a merge if the author reopens a reverted lower draft.
 `ResolvedDraftTest.leaderProtectsADropMarkerFromANodeThatIgnoresIt` shows it.
+
+**Still open:** A discard through release 0.4.0 or earlier lists no marker (`known-bugs/operations/discard_through_earlier_host_has_no_marker.py`). For a past discard no fix
+is possible, since the index equals that of a reverted draft which nobody discarded. During an upgrade the leader could add the marker itself; that was not attempted.

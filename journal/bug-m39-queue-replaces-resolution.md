@@ -46,8 +46,16 @@ The default stays true, because released clients restore a draft that way. A reb
 **Cost:** Every publication has expectations. An author's rebase of a draft that is not open reads main, and its history at the draft's files. An SDK call that needs the author's rights takes two requests. The rebase of a superseded
 amendment merges twice. The example queue needs nodes of 0.6.0. If an upper draft's resolution must take effect in another subject's discarded draft, only that subject can make it.
 
-A request without `as_author: false`, as every one through a node before 0.6.0, is still the author's. If it arrives late and main has not touched its files after its `onto`,
-it equals a request to restore the draft, and does so. A subject that abandons its rebase may rebase the source again, also if the author has discarded that meanwhile:
-no draft was open, so the discard changed no state. The example queue names only open drafts.
-
 A 409 said that a rebase had dropped a draft which was moved to a base before its change's land. The message now names both causes.
+
+## Still open
+
+`known-bugs/drafts/rebase_of_closed_draft_reopens_discard.py` shows two cases.
+
+**A request with the author's subject and without `as_author: false`,** which includes every one through a node before 0.6.0, reopens a discarded draft unless main has
+touched its files after `onto`. No fix is possible: the documented request to restore that draft has the same bytes and token, and meets the same state. Rejecting both breaks
+every released client's restore.
+
+**A subject that has abandoned its rebase** may rebase the source again, also if the author has discarded that meanwhile. No draft was open, so the discard changed no state, and
+the request equals the documented second rebase. A drop marker cannot record it: without a land, an entry lists it as open. A fix needs a new entry type, which was not attempted.
+The example queue names only drafts that it has read as open.
