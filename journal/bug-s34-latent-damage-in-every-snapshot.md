@@ -53,6 +53,8 @@ path history is derived from main again.
 
 **Test.** The cases `same key`, `same truncated file`, `same missing file` and `table of the tip` of `WitnessTest` timed out before. `SnapshotRebuildTest` has seeded damage, and
 `appliesEntriesAfterTheCommitIndexThatThePeerHasApplied` fails without the proof. Both scripts pass.
+A tester of this fix (a model) got no wrong answer in 13 trials of damage. In three, two of them beside stores of 0.5.0, main resumed but a witness was not ready 40 s later, at a load average
+above 120. Repeated at about 50, each had every store ready and checked within 37 s.
 
 **Still open.** `known-bugs/stores/witnesses_with_damaged_tables_stop_main.py` damages the tables of `lookups` on both witnesses. The idempotency key of a land that the lagging store
 missed is then in no readable place: the logs have been compacted, and a changeset does not contain it. A main without it would land a retry twice, so no repair exists.
