@@ -149,9 +149,12 @@ record CommitConverter(
         extensions);
   }
 
-  /** A message that is too long loses what an export adds: U+FFFD for each NUL, and the trailer. */
+  /** A mirror's message that is too long loses what the export added: U+FFFD and the trailer. */
   private static String fitMessage(String message) {
-    String fitted = isTooLong(message) ? message.replace('\ufffd', '\0') : message;
+    String fitted =
+        isTooLong(message) && ChangesetTrailer.findChangeset(message) != null
+            ? message.replace('\ufffd', '\0')
+            : message;
     if (isTooLong(fitted)) {
       fitted = ChangesetTrailer.removeTrailer(fitted);
     }

@@ -4,6 +4,7 @@ import static dev.piton.api.FileEdit.deleteFile;
 import static dev.piton.api.FileEdit.writeText;
 import static dev.piton.git.TestGitRepository.formatFile;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -81,6 +82,17 @@ class ImportAfterRestoreTest extends GitFixture {
     assertThat(restored.readMain().root()).isEqualTo(readTip().root());
     assertThat(restored.readChangeset(restored.readMain().changeset()).description().message())
         .isEqualTo(readTip().description().message());
+  }
+
+  @Test
+  void rejectsALongMessageWithoutATrailer() throws Exception {
+    String message =
+        new String("\ufffd".repeat(Limits.MAX_MESSAGE_BYTES / 2).getBytes(UTF_8), ISO_8859_1);
+    git.loadStream(
+        "commit refs/heads/main\ncommitter A <a> 0 +0000\ndata %d\n%s\n"
+            .formatted(message.length(), message));
+
+    assertThatThrownBy(this::importMain).hasMessageContaining("message length_bytes");
   }
 
   @Test
