@@ -23,15 +23,22 @@ import dev.piton.model.StoredObject;
 import dev.piton.model.TreeId;
 import dev.piton.testing.InMemoryRepository;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -97,6 +104,40 @@ class OutageTest {
       } finally {
         outageEnd.countDown();
       }
+    }
+  }
+
+  @Test
+  void readStaysWithTheBatchOfAnUpstreamThatIsKnownToBeSlow() throws Exception {
+    Queue<Duration> delays =
+        new ConcurrentLinkedQueue<>(List.of(Duration.ofSeconds(4), Duration.ofMillis(2500)));
+    AtomicInteger pendingCount = new AtomicInteger();
+    AtomicBoolean hasOverlap = new AtomicBoolean();
+    CountDownLatch fetchStarts = new CountDownLatch(2);
+    InMemoryRepository region =
+        new InMemoryRepository() {
+          @Override
+          public void fetch(List<Want> wants, Consumer<StoredObject> sink) {
+            hasOverlap.compareAndSet(false, pendingCount.incrementAndGet() > 1);
+            Duration delay = Objects.requireNonNullElse(delays.poll(), Duration.ZERO);
+            fetchStarts.countDown();
+            Deadline.after(delay).awaitCompletion(new CompletableFuture<>());
+            pendingCount.decrementAndGet();
+            super.fetch(wants, sink);
+          }
+        };
+    Tip firstTip = region.landFiles(FileEdit.writeText("a", "1"));
+    Tip tip = region.landFiles(FileEdit.writeText("b", "2"));
+    try (HostCache host = CacheFixtures.openHost(region);
+        ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      fetchIds(host, new Want.Single(firstTip.changeset()));
+      Future<?> owner = executor.submit(() -> fetchIds(host, createWalk(tip, "b")));
+      CacheFixtures.awaitLatch(fetchStarts);
+
+      fetchIds(host, new Want.Single(tip.changeset()));
+
+      assertThat(hasOverlap).isFalse();
+      owner.get();
     }
   }
 

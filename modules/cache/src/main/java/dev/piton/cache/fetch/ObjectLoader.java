@@ -14,6 +14,7 @@ import dev.piton.model.Decoder;
 import dev.piton.model.ObjectId;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,14 +41,23 @@ public final class ObjectLoader {
   private record LoadKey(ObjectId id, int group) {}
 
   /** The upstream request for the misses of one owner. */
-  private static final class Batch {
+  private final class Batch {
     final int missesHash;
     final int group;
-    volatile Deadline stallTime = Deadline.after(STALL_TIMEOUT);
+    final long startNanos = System.nanoTime();
+    volatile Deadline stallTime = Deadline.after(stallTimeout);
+
+    /** The time until the first object; zero before that. */
+    Duration latency = Duration.ZERO;
 
     Batch(int missesHash, int group) {
       this.missesHash = missesHash;
       this.group = group;
+    }
+
+    void recordObject() {
+      latency = latency.isZero() ? Duration.ofNanos(System.nanoTime() - startNanos) : latency;
+      stallTime = Deadline.after(stallTimeout);
     }
   }
 
@@ -91,8 +101,7 @@ public final class ObjectLoader {
   /** How long the output of a load's owner may delay those who joined it. */
   private static final Duration MAX_OUTPUT_TIME = Duration.ofSeconds(1);
 
-  /** A batch that receives no object for this long is stalled. */
-  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration MIN_STALL_TIMEOUT = Duration.ofSeconds(2);
 
   private static final int ANY_REQUEST = 0;
 
@@ -103,6 +112,12 @@ public final class ObjectLoader {
   private final Upstream upstream;
   private final ObjectCache objects;
   private final Map<LoadKey, Load> loads = new ConcurrentHashMap<>();
+
+  /**
+   * A batch that receives no object for this long is stalled. It is twice the latency of the last
+   * batch that succeeded, since leaving a batch of a slow upstream only adds a wait.
+   */
+  private volatile Duration stallTimeout = MIN_STALL_TIMEOUT;
 
   public ObjectLoader(Upstream upstream, ObjectCache objects) {
     this.upstream = upstream;
@@ -205,9 +220,12 @@ public final class ObjectLoader {
           fetchBuffer,
           owned,
           loadsById -> {
-            batch.stallTime = Deadline.after(STALL_TIMEOUT);
+            batch.recordObject();
             listener.recordProgress(loadsById);
           });
+      if (!ownMisses.isEmpty()) {
+        stallTimeout = Collections.max(List.of(MIN_STALL_TIMEOUT, batch.latency.multipliedBy(2)));
+      }
     } catch (RuntimeException e) {
       owned.values().forEach(load -> SharedLoads.shareFailure(load, e));
       throw e;
