@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -242,15 +243,16 @@ public final class ObjectLoader {
       if (load != null && (!fetchBuffer.isFull() || miss.equals(misses.getFirst()))) {
         Deadline deadline = RequestContext.getCurrent().getDeadline();
         boolean mayLeave = batch.group == ANY_REQUEST && load.batch.missesHash != batch.missesHash;
+        // A request with a short timeout keeps half of it for its own load.
+        long advanceNanos =
+            Math.max(0, MIN_STALL_TIMEOUT.toNanos() - deadline.getRemainingNanos() / 2);
+        Supplier<Deadline> stallTime =
+            () -> mayLeave ? new Deadline(load.batch.stallTime.nanos() - advanceNanos) : deadline;
         CachedObject loaded =
             SharedLoads.joinLoad(
-                load,
-                deadline,
-                "an upstream fetch",
-                isIdle(misses, fetchBuffer),
-                () -> mayLeave ? load.batch.stallTime : deadline);
+                load, deadline, "an upstream fetch", isIdle(misses, fetchBuffer), stallTime);
         if (!fetchBuffer.addIfPresent(loaded) && !load.isCancelled()) {
-          (mayLeave && load.batch.stallTime.isExpired() ? stalled : unresolved).add(miss);
+          (mayLeave && stallTime.get().isExpired() ? stalled : unresolved).add(miss);
         }
       }
       listener.recordProgress(Map.of());
