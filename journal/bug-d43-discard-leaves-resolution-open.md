@@ -9,6 +9,7 @@ A second resolution of the same draft did that without any fault.
 
 **Fix.** If a resolution leaves nothing of a draft, the publication drops the change's open draft by name. The checks of who may replace a resolution apply.
 If a queue has already landed the first resolution, the rerun also exited 0. It now completes the rebase, names that changeset and exits 1.
+A tester of the fix (a model) got that advice for a land that was already reverted, which is now exempt.
 
 **Rejected.** Changing the rule of the base needs a new entry type, and lets a late rebase without resolutions close a newer draft.
 

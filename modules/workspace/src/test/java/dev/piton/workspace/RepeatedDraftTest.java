@@ -264,8 +264,9 @@ class RepeatedDraftTest extends WorkspaceFixture {
         .containsEntry("b", "file:local");
   }
 
-  @Test
-  void discardNamesTheLandOfAnEarlierResolution() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void discardNamesTheLandOfAnEarlierResolution(boolean isReverted) throws IOException {
     writeFile("a", "draft");
     ChangesetId draft = commitChanges("m");
     repository.landFiles(FileEdit.writeText("a", "main"));
@@ -280,9 +281,16 @@ class RepeatedDraftTest extends WorkspaceFixture {
     repository.land(ADMIN, WorkspaceLander.createDraftRequest(resolved));
     writeFile("a", "main");
 
-    assertThatThrownBy(() ->
+    Runnable commit =
+        () ->
             runCommand(workspace ->
-                new Rebases(workspace, queries, ADMIN).finishRebase(createResolution())))
+                new Rebases(workspace, queries, ADMIN).finishRebase(createResolution()));
+    if (isReverted) {
+      repository.landFiles(FileEdit.writeText("a", "main"));
+      commit.run();
+      return;
+    }
+    assertThatThrownBy(commit::run)
         .hasMessageContaining("has already landed as " + repository.readMain().changeset());
   }
 

@@ -247,8 +247,11 @@ public record Rebases(Workspace workspace, Queries queries, Caller caller) {
     return true;
   }
 
-  /** A draft that {@code result} omits is not withdrawn if its change has landed meanwhile. */
-  private static void checkDiscardedDrafts(
+  /**
+   * A draft that {@code result} omits is not withdrawn if its change has landed meanwhile, unless
+   * that was reverted.
+   */
+  private void checkDiscardedDrafts(
       Repository repository, PendingRebase rebase, ChangesetId result) {
     DraftStack stack = DraftStack.readStack(repository, result);
     Set<ChangesetId> keptChanges =
@@ -260,7 +263,9 @@ public record Rebases(Workspace workspace, Queries queries, Caller caller) {
     for (DraftStatus status : readStatuses(repository, source)) {
       if (!keptChanges.contains(status.change())
           && !status.landings().isEmpty()
-          && status.landings().getLast().sequence() > baseSequence) {
+          && status.landings().getLast().sequence() > baseSequence
+          && !new DraftRewriter(repository)
+              .isReverted(caller, status.landings().getLast().draft())) {
         throw new WorkspaceException(
             "the rebase was completed as %s without draft=%s, but its change has already landed as %s; to withdraw it, revert that changeset"
                 .formatted(result, status.draft(), status.landings().getLast().changeset()));
