@@ -18,13 +18,15 @@ files collided, and each file was then placed on its own.
 files, or none of them (`ResolvedStack.putAsInTopDraft`). The rename detector assigns a new file without `copy_from` to its conflict.
 
 **Failed attempts:** Applying the resolution only where the same two files collide left lower drafts without their edits, in 67 of 15,000 seeds. Applying it at
-each file's first conflict moved an upper draft's rename down even where main's file could stay.
+each file's first conflict moved an upper draft's rename down even where main's file could stay. A tester of the fix (a model) found a third copy where a deleted file's
+conflict had the path of another file, whose resolution it took (`deletedFileOfALowerDraftDoesNotTakeTheResolutionOfAnother`).
 
 **Cost:** A lower draft that has no path for a file of its own is a 400, as [M20](bug-m20-valid-resolutions-rejected.md) is for a file of main. It had
 silently passed the file to a later draft. That is about 1 in 2,000 conflicting stacks of the test on 11 paths, and 1 in 470 if renames replace files.
 
 **The oracle:** A file that both sides lack in the end has no blob in the conflict at its path, so the test cannot tell that it was reported. It is no longer exempt: it must
-equal the model up to one draft, and be absent from there on. `listBlockedIds` completes the model, whose trees omit conflicting files, and exempts nothing.
+equal the model up to one draft, and be absent from there on. `listBlockedIds` adds the collisions with conflicting files, which the model's trees omit. Such a file is
+compared less exactly only if a conflict is reported at its path. The new workload widens both rules, since it reuses the paths of deleted files.
 
 **Tests:** `StackRebasePropertyTest`, and in `StackResolutionTest` `lowerDraftDoesNotRepeatAFileThatAnUpperOneMovesToItsConflict`,
 `lowerDraftKeepsItsEditOfAFileThatAnUpperOneMovesToAConflict`, `lowerDraftKeepsAFileOfMainThatTheResolutionMoves` and

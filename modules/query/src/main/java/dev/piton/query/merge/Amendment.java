@@ -11,7 +11,6 @@ import dev.piton.model.FileMode;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeDiff.Difference;
 import dev.piton.model.TreeValue;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -103,17 +102,18 @@ record Amendment(Ancestry base, Delta delta) {
             composeRecords(
                 own.records(),
                 basePaths,
-                locateFiles(content, own.records(), basePaths, oldTree, newTree),
+                locateFiles(content, own, basePaths, oldTree, newTree),
                 paths)));
   }
 
   /** Returns the draft's path of each file of the parent that either version may have moved. */
   private static Map<RepositoryPath, RepositoryPath> locateFiles(
       MergeContent content,
-      RecordedRenames records,
+      Delta own,
       Map<RepositoryPath, Optional<RepositoryPath>> basePaths,
       PathValues baseTree,
       PathValues draftTree) {
+    RecordedRenames records = own.records();
     Map<RepositoryPath, RepositoryPath> draftPaths = new HashMap<>(records.renames());
     for (RepositoryPath path : basePaths.keySet()) {
       if (!records.deletedPaths().contains(path)
@@ -122,25 +122,21 @@ record Amendment(Ancestry base, Delta delta) {
         draftPaths.putIfAbsent(path, path);
       }
     }
-    // The draft may have a file at both paths of the older version's rename. If that at the new
-    // path is still the renamed one, the other is an addition.
+    // No record shows that the draft withdraws a rename, so the content must: the file is at its
+    // old path, and no longer at the new one.
     Set<RepositoryPath> takenPaths = new HashSet<>(draftPaths.values());
-    Set<RepositoryPath> sources = new HashSet<>();
-    List<Difference> differences = new ArrayList<>();
     basePaths.forEach((path, basePath) ->
         basePath
-            .filter(target ->
-                path.equals(draftPaths.get(path))
-                    && !takenPaths.contains(target)
-                    && draftTree.getFile(target) != null)
+            .filter(target -> !target.equals(path) && path.equals(draftPaths.get(path)))
             .ifPresent(target -> {
-              sources.add(path);
-              differences.add(new Difference(path, baseTree.getFile(target), null));
-              differences.add(new Difference(target, null, draftTree.getFile(target)));
+              TreeValue file = baseTree.getFile(target);
+              if ((own.changes().containsKey(path)
+                      && !RenameFinder.isSimilar(content, file, draftTree.getFile(path)))
+                  || (!takenPaths.contains(target)
+                      && RenameFinder.isSimilar(content, file, draftTree.getFile(target)))) {
+                draftPaths.remove(path);
+              }
             }));
-    FileLocations locations = RenameFinder.detectRenames(content, differences, sources, Map.of());
-    draftPaths.keySet().removeAll(locations.paths().keySet());
-    draftPaths.keySet().removeAll(locations.unknownPaths());
     return draftPaths;
   }
 

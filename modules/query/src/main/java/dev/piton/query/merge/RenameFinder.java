@@ -2,6 +2,7 @@ package dev.piton.query.merge;
 
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeDiff.Difference;
+import dev.piton.model.TreeValue;
 import dev.piton.query.read.Snapshot;
 import dev.piton.query.read.TreeScanner;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds where the files of a change's base are on the side onto which it is applied. A recorded
@@ -145,6 +147,23 @@ record RenameFinder(
     long topPosition = base.getTop().position();
     inverse.values().removeIf(position -> position > topPosition);
     return RenameTrace.traceFiles(paths, onto, base, inverse, followsCopies).paths();
+  }
+
+  /** Returns whether the detector takes {@code other} for a version of {@code file}. */
+  static boolean isSimilar(
+      MergeContent content, @Nullable TreeValue file, @Nullable TreeValue other) {
+    RepositoryPath source = RepositoryPath.of("source");
+    return file != null
+        && other != null
+        && !detectRenames(
+                content,
+                List.of(
+                    new Difference(source, file, null),
+                    new Difference(RepositoryPath.of("target"), null, other)),
+                Set.of(source),
+                Map.of())
+            .paths()
+            .isEmpty();
   }
 
   /**

@@ -255,19 +255,29 @@ final class RenameTrace {
     paths.removeAll(otherPaths);
     startFiles(paths, position);
     if (!otherPaths.isEmpty()) {
-      startMovedFiles(otherPaths, ownTree, counterpart);
+      Set<RepositoryPath> replacedPaths = startMovedFiles(otherPaths, ownTree, counterpart);
+      replacedPaths.removeIf(path ->
+          tree.getFile(path) == null
+              || RenameFinder.isSimilar(
+                  new ScratchContent(repository), ownTree.getFile(path), tree.getFile(path)));
+      replacedPaths.forEach(
+          path -> result.unknownPaths().addAll(files.getOrDefault(path, List.of())));
       // A renamed file continues at its source.
       otherPaths.removeIf(
           path -> !files.containsKey(path) || records.findRenameSource(path) != null);
       startAddedFiles(otherPaths, step, position);
+      otherPaths.removeAll(replacedPaths);
+      startFiles(otherPaths, position);
     }
   }
 
   /**
    * Ends the backward trace of those {@code paths} of {@code ownTree} that {@code counterpart}
-   * leaves alone, and whose file it adds elsewhere. The resolution of a collision does so.
+   * leaves alone, and whose file it adds elsewhere. The resolution of a collision does so. Returns
+   * the other paths that it leaves alone.
    */
-  private void startMovedFiles(Set<RepositoryPath> paths, PathValues ownTree, Step counterpart) {
+  private Set<RepositoryPath> startMovedFiles(
+      Set<RepositoryPath> paths, PathValues ownTree, Step counterpart) {
     Delta delta = Delta.readChange(repository, counterpart.changeset());
     Set<RepositoryPath> sources = new HashSet<>(paths);
     sources.removeIf(path -> {
@@ -286,11 +296,13 @@ final class RenameTrace {
                 source,
                 target,
                 starts.computeIfAbsent(counterpart.position(), _ -> new HashMap<>())));
+    sources.retainAll(files.keySet());
+    return sources;
   }
 
   /**
    * Ends the backward trace of {@code paths}, which {@code step} added, at the latest earlier land
-   * of its change that added each, or else at {@code position}.
+   * of its change before {@code position} that added each.
    */
   private void startAddedFiles(Set<RepositoryPath> paths, Step step, long position) {
     if (!paths.isEmpty() && step.changeset().isDraft()) {
@@ -308,7 +320,6 @@ final class RenameTrace {
             startFiles(newPaths, land.position());
           });
     }
-    startFiles(paths, position);
   }
 
   /** Ends the backward trace of those {@code paths} that {@link #to} has at {@code position}. */

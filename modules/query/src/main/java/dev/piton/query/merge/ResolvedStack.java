@@ -134,7 +134,13 @@ final class ResolvedStack {
         .forEach((file, state) -> {
           for (Output output : state.outputs()) {
             remaining.remove(output.getPath());
-            if (output.hasContent() || !output.isShared()) {
+            // The conflict of a deleted file may be reported at the path of a file of our side.
+            boolean isOwn =
+                !output.isShared()
+                    && (output.hasContent()
+                        || file.ours != null
+                        || output.merged().inputs().ours() == null);
+            if (output.hasContent() || isOwn) {
               owners.put(output.getPath(), file);
             } else {
               owners.putIfAbsent(output.getPath(), file);
@@ -143,7 +149,7 @@ final class ResolvedStack {
               joinedFiles.put(output.getPath(), new ArrayList<>(List.of(file)));
             }
             MergedFile resolution = resolved.get(output.getPath());
-            if (!output.isShared() && resolution != null && resolution.value() != null) {
+            if (isOwn && resolution != null && resolution.value() != null) {
               addVersion(versions, file, resolution);
             }
           }

@@ -122,6 +122,17 @@ class LandedDraftsTest extends MergeTestBase {
   }
 
   @Test
+  void amendmentDoesNotMoveAFileBackToAPathThatHoldsAnother() {
+    ChangesetId first = createDraft(base, deleteFile("f"), copyFile("f", "g", TEXT));
+    ChangesetId amended = amendDraft(first, writeText("f", "other\n"), writeText("h", TEXT));
+    landDraft(first);
+    landFiles(writeText("g", editText("20 main")));
+
+    assertThat(readFiles(rebaseDraft(amended)))
+        .isEqualTo(Map.of("f", "other\n", "h", editText("20 main")));
+  }
+
+  @Test
   void unionDoesNotMakeAnEditedLineCountAsReverted() {
     ChangesetId appended =
         createDraft(

@@ -208,7 +208,9 @@ class StackRebasePropertyTest {
       for (int id : listDeletedIds()) {
         if (conflictPaths.contains(findLastPath(id))
             && !reportedIds.contains(id)
-            && (mayConflict || conflictIds.contains(id) || collidingIds.contains(id))) {
+            && (conflictIds.contains(id)
+                || (workload == Workload.OVERWRITES
+                    && (mayConflict || collidingIds.contains(id))))) {
           checkDeletedFromFirstConflict(drafts, expectedTrees, id);
           reportedIds.add(id);
         }
@@ -247,7 +249,9 @@ class StackRebasePropertyTest {
           .filter(file -> conflictIds.contains(file.id()) && theirs.files().containsKey(file.id()))
           .filter(file ->
               findPath(theirs, file.id()).equals(findPath(stackTrees.getFirst(), file.id()))
-                  || !findPath(stackTrees.getFirst(), file.id()).equals(Optional.of(file.path())))
+                  || (workload == Workload.OVERWRITES
+                      && !findPath(stackTrees.getFirst(), file.id())
+                          .equals(Optional.of(file.path()))))
           .flatMap(file -> tree.files().values().stream().filter(file::collidesWith))
           .map(ModelTree.File::id)
           .toList();

@@ -506,6 +506,27 @@ class StackResolutionTest extends MergeTestBase {
   }
 
   @Test
+  void upperDraftDoesNotMoveTheFileThatReplacedThatOfALowerOne() {
+    ChangesetId lower = createDraft(base, writeText("new", "lower\n"), writeText("lower", ""));
+    ChangesetId upper = createDraft(lower, deleteFile("new"), copyFile("new", "next", "lower\n"));
+    landFiles(writeText("new", "main\n"));
+    landDraft(rebaseDraft(lower, writeText("new", "main\n")));
+
+    assertThat(listConflicts(upper)).containsExactly("next rename_delete");
+  }
+
+  @Test
+  void deletedFileOfALowerDraftDoesNotTakeTheResolutionOfAnother() {
+    ChangesetId lower = createDraft(base, writeText("e", "lower\n"), writeText("lower", ""));
+    ChangesetId upper =
+        createDraft(lower, deleteFile("e"), deleteFile("f"), copyFile("f", "c", TEXT));
+    landFiles(writeText("c", "main\n"), deleteFile("f"), copyFile("f", "e", TEXT));
+
+    assertThat(readFiles(getParent(rebaseDraft(upper, writeText("c", TEXT), writeText("e", TEXT)))))
+        .isEqualTo(Map.of("c", "main\n", "e", TEXT, "notes", "base\n", "lower", ""));
+  }
+
+  @Test
   void renameOnBothSidesCanKeepTheOriginalPath() {
     ChangesetId draft = createDraft(base, deleteFile("f"), copyFile("f", "draft", TEXT));
     landFiles(deleteFile("f"), copyFile("f", "main", TEXT));
