@@ -12,7 +12,8 @@
 another file, which main has moved since. It now continues only at a land of the same change (`StackResolutionTest.upperDraftEditsTheFileThatTheResolutionOfALowerOneKept`).
 That tester also kept a file at both paths of the older version's rename, which the composed records took for a move back, with main's edit. The file now stays at the new path
 if the detector recognizes it there (`LandedDraftsTest.amendmentThatKeepsBothPathsOfARenameLeavesTheEditOfMainAtTheNewOne`). Nor does it move back to a path at which the draft has
-unrelated content, whose wrong record lost an upper deletion (`amendmentDoesNotMoveAFileBackToAPathThatHoldsAnother`).
+unrelated content (`amendmentDoesNotMoveAFileBackToAPathThatHoldsAnother`). An upper deletion was also lost, because the amendment's land had no record of
+its move of a file that the older version added. Detected renames are now recorded (`amendmentRecordsTheRenameOfAFileThatItsOlderVersionAdded`).
 
 **Disproved:** An edit that main made before the older version landed is no part of that land. An amendment that withdraws it rightly leaves it.
 Seed 237964, the only failure among 300,000, is a conflict that the model lacks. A land moves a file and adds a new one at its old path, which by the documented rules is no recorded rename.

@@ -93,8 +93,7 @@ record Amendment(Ancestry base, Delta delta) {
             result.listOutputs(file).stream().map(MergeResult.Output::getPath).findFirst());
       }
     }
-    return new Amendment(
-        base,
+    Delta delta =
         Delta.of(
             paths.stream()
                 .map(path -> new Difference(path, oldTree.getFile(path), newTree.getFile(path)))
@@ -103,7 +102,29 @@ record Amendment(Ancestry base, Delta delta) {
                 own.records(),
                 basePaths,
                 locateFiles(content, own, basePaths, oldTree, newTree),
-                paths)));
+                paths));
+    addDetectedRenames(content, delta);
+    return new Amendment(base, delta);
+  }
+
+  /**
+   * No record of the draft can name a file that the older version added. Its rebase must, so that
+   * later merges follow the file.
+   */
+  private static void addDetectedRenames(MergeContent content, Delta delta) {
+    RecordedRenames records = delta.records();
+    Set<RepositoryPath> sources = new HashSet<>(delta.changes().keySet());
+    sources.removeIf(path ->
+        !delta.isDeleted(path)
+            || records.renames().containsKey(path)
+            || records.ambiguousPaths().contains(path));
+    RenameFinder.detectRenames(
+            content, List.copyOf(delta.changes().values()), sources, records.copySources())
+        .paths()
+        .forEach((source, target) -> {
+          records.renames().put(source, target);
+          records.copySources().put(target, source);
+        });
   }
 
   /** Returns the draft's path of each file of the parent that either version may have moved. */

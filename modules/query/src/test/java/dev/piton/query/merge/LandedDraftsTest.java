@@ -133,6 +133,16 @@ class LandedDraftsTest extends MergeTestBase {
   }
 
   @Test
+  void amendmentRecordsTheRenameOfAFileThatItsOlderVersionAdded() {
+    String text = TEXT.replace("line", "added");
+    ChangesetId first = createDraft(base, writeText("g", text));
+    ChangesetId amended = amendDraft(first, writeText("h", text));
+    landDraft(first);
+
+    assertThat(readCopySources(rebaseDraft(amended))).isEqualTo(Map.of("h", "g"));
+  }
+
+  @Test
   void unionDoesNotMakeAnEditedLineCountAsReverted() {
     ChangesetId appended =
         createDraft(
