@@ -12,9 +12,11 @@
 **Rejected.** Admitting what the batch has received does not suffice: the upstream buffers its response, so that may be nothing.
 
 **A regression of the fix.** With responses of 3.3 s, a read left each of two healthy batches and timed out, as a tester (a model) showed. The 2 s now grow to twice the latency of the last batch that succeeded.
-A read with a timeout below 2 s still failed, so one with under 4 s left leaves earlier, at half of that.
 
 **Cost.** When an upstream turns silent for 2 s, each distinct request goes upstream, where overlapping ones shared a load before. Such a request has lost 2 s of its deadline if the upstream was only slow.
 After a slow response, a read stays with a stalled batch for longer, until another load succeeds. A servable read can wait 2 s for each such batch.
 
 **Test.** `OutageTest.readDoesNotWaitForTheBatchOfAnUnservableOne` and `readStaysWithTheBatchOfAnUpstreamThatIsKnownToBeSlow`.
+
+**Still open.** A read whose timeout ends before the batch counts as stalled still fails. Leaving at half of the remaining time fixed that, and was reverted: without any outage, a read with
+a timeout of 2 s then left healthy batches of 0.85 s, and failed. A fix must wait for the joined load and its own at once. `known-bugs/known_core/short_read_fails_behind_unservable_one.py` shows it.

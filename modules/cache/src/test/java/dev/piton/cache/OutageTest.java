@@ -42,8 +42,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a shared cache still serves once its upstream is gone. */
 class OutageTest {
@@ -77,9 +75,8 @@ class OutageTest {
       };
 
   /** The upstream buffers its response, so the host receives no object of the stalled batch. */
-  @ParameterizedTest
-  @ValueSource(ints = {1000, 8000})
-  void readDoesNotWaitForTheBatchOfAnUnservableOne(int timeoutMillis) {
+  @Test
+  void readDoesNotWaitForTheBatchOfAnUnservableOne() {
     CountDownLatch stallStart = new CountDownLatch(1);
     CountDownLatch outageEnd = new CountDownLatch(1);
     InMemoryRepository region =
@@ -102,9 +99,7 @@ class OutageTest {
       CacheFixtures.awaitLatch(stallStart);
       Want.Walk walk = createWalk(tip, "b/servable");
       try {
-        ScopedValue.where(
-                RequestContext.CURRENT, () -> Deadline.after(Duration.ofMillis(timeoutMillis)))
-            .run(() -> assertThat(fetchIds(host, walk)).isEqualTo(fetchIds(region, walk)));
+        assertThat(fetchIds(host, walk)).isEqualTo(fetchIds(region, walk));
         assertThat(unservable).isNotDone();
       } finally {
         outageEnd.countDown();

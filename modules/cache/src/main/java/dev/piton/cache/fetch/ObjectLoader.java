@@ -23,7 +23,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -243,16 +242,15 @@ public final class ObjectLoader {
       if (load != null && (!fetchBuffer.isFull() || miss.equals(misses.getFirst()))) {
         Deadline deadline = RequestContext.getCurrent().getDeadline();
         boolean mayLeave = batch.group == ANY_REQUEST && load.batch.missesHash != batch.missesHash;
-        // A request with a short timeout keeps half of it for its own load.
-        long advanceNanos =
-            Math.max(0, MIN_STALL_TIMEOUT.toNanos() - deadline.getRemainingNanos() / 2);
-        Supplier<Deadline> stallTime =
-            () -> mayLeave ? new Deadline(load.batch.stallTime.nanos() - advanceNanos) : deadline;
         CachedObject loaded =
             SharedLoads.joinLoad(
-                load, deadline, "an upstream fetch", isIdle(misses, fetchBuffer), stallTime);
+                load,
+                deadline,
+                "an upstream fetch",
+                isIdle(misses, fetchBuffer),
+                () -> mayLeave ? load.batch.stallTime : deadline);
         if (!fetchBuffer.addIfPresent(loaded) && !load.isCancelled()) {
-          (mayLeave && stallTime.get().isExpired() ? stalled : unresolved).add(miss);
+          (mayLeave && load.batch.stallTime.isExpired() ? stalled : unresolved).add(miss);
         }
       }
       listener.recordProgress(Map.of());

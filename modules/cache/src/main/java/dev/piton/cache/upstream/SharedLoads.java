@@ -61,13 +61,15 @@ public final class SharedLoads {
   /** Returns whether {@code stallTime} passed before the end of {@code load} and the deadline. */
   private static boolean awaitStall(
       Future<?> load, Deadline deadline, Supplier<Deadline> stallTime) {
-    for (Deadline stall = stallTime.get();
-        !load.isDone() && stall.nanos() - deadline.nanos() < 0;
-        stall = stallTime.get()) {
-      if (stall.isExpired()) {
+    while (!load.isDone() && !deadline.isExpired()) {
+      Deadline stall = stallTime.get();
+      if (stall.nanos() - deadline.nanos() >= 0) {
+        deadline.awaitCompletion(load);
+      } else if (stall.isExpired()) {
         return true;
+      } else {
+        stall.awaitCompletion(load);
       }
-      stall.awaitCompletion(load);
     }
     return false;
   }
