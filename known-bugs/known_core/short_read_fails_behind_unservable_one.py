@@ -1,16 +1,16 @@
 #!/usr/bin/env python3
 """P48: in an outage, reads at a changeset id work if a reachable cache has the objects.
 
-Trigger: the region is cut off from the central tier, and holds every file of an earlier changeset but one. JOB_COUNT jobs retry that
-file at a cold host. Other jobs read the other files of that changeset there.
+Trigger: the region is cut off from the central tier, and holds every file of an earlier changeset but one. One job retries that
+file at a cold host. Other jobs read the other files of that changeset there, with a timeout of 1 s.
 Expected: those reads get 200.
-Control: the jobs retry an unknown changeset instead.
+Actual: the first get 503.
+Control: the job retries an unknown changeset instead.
 """
 
 import asyncio
 import collections
 import contextlib
-import os
 import re
 import resource
 import time
@@ -19,11 +19,11 @@ from concurrent.futures import ThreadPoolExecutor
 from store_cluster import CheckFailure, SetupError, StoreCluster, run_script, wait_until
 from tiered_cluster import HOST_JAVA_OPTIONS, TieredCluster
 
-JOB_COUNT = int(os.environ.get("JOB_COUNT", 1))
+JOB_COUNT = 1
 FILE_COUNT = 20
 FLOOD_S = 12
-FIRST_READ_S = float(os.environ.get("FIRST_READ_S", 0.05))
-TIMEOUT_HEADER = {"Piton-Timeout": os.environ.get("TIMEOUT_MS", "4000")}
+FIRST_READ_S = 0.05
+TIMEOUT_HEADER = {"Piton-Timeout": "1000"}
 
 
 async def flood_host(port: int, request: bytes, status_counts: collections.Counter[int]) -> None:
@@ -68,7 +68,7 @@ def check_reads(cluster: StoreCluster, is_control: bool) -> str:
     def read_file(name: str, path: str):
         start_time = time.monotonic()
         target = f"/v1/file?rev={revisions[0]}&path={path}"
-        response = cluster.send_request(name, "GET", target, headers={"Authorization": f"Bearer {token}", **TIMEOUT_HEADER})
+        response = cluster.send_request(name, "GET", target, headers={"Authorization": f"Bearer {token}", **(TIMEOUT_HEADER if name == "host-1" else {})})
         return response, time.monotonic() - start_time
 
     if any(read_file("region-1", path)[0].status != 200 for path in paths):
@@ -85,8 +85,6 @@ def check_reads(cluster: StoreCluster, is_control: bool) -> str:
             reads.append(executor.submit(read_file, "host-1", path))
             time.sleep(0.5)
     results = [read.result() for read in reads]
-    print([(response.status, round(duration_s, 1)) for response, duration_s in results])
-    print([str(response) for response, _ in results if response.status != 200][:2])
     if any(read_file("region-1", path)[0].status != 200 for path in paths):
         raise SetupError("the region cache no longer serves every file")
     read_counts = collections.Counter(response.status for response, _ in results)
