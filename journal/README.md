@@ -195,6 +195,10 @@ One file for each bug: who found it, its cause, the fix, what that cost, and its
 - [S37. Main stays down if every store has some damage](bug-s37-every-store-has-damage.md)
 - [S38. Damaged snapshot manifests stop main although every log and database is intact](bug-s38-damaged-snapshot-manifests.md)
 - [S39. A store discards the only current database](bug-s39-only-current-database-discarded.md)
+- [S40. A store of 0.2.0 that is down during a second upgrade stops when it returns](bug-s40-down-store-in-second-upgrade.md)
+- [S41. A lagging store never catches up if the snapshot barely fits](bug-s41-snapshot-barely-fits.md)
+- [S42. The copies of the manifest and the identity are not maintained](bug-s42-unrenewed-copies.md)
+- [S43. A store that is configured alone ignores the contact of a store that was declared lost](bug-s43-handshake-keeps-declaration.md)
 - [A leader may exit with "Corrupted entry" during a compaction](bug-compaction-race.md)
 - [M1. A rebase applies a change again that landed as its rebase](bug-m1-landed-rebase-applied-again.md)
 - [M2. The lower draft of a resolved stack overwrites a line of main](bug-m2-lower-draft-overwrites-main.md)
@@ -236,9 +240,12 @@ One file for each bug: who found it, its cause, the fix, what that cost, and its
 - [M38. A revert onto another version of the change undoes only a part](bug-m38-partial-revert-on-other-version.md)
 - [M39. A queue's rebase of a superseded draft replaces the author's resolution](bug-m39-queue-replaces-resolution.md)
 - [M40. A rebase drops a draft whose older version landed](bug-m40-amended-draft-dropped.md)
-- [M41. A lower draft of a resolved stack duplicates a file that main moved](bug-m41-lower-draft-duplicates-moved-file.md)
+- [M41. A lower draft of a resolved stack has a file twice, or lacks it](bug-m41-lower-draft-duplicates-moved-file.md)
 - [M42. An edit that its stack undid returns after a rename on main](bug-m42-undone-edit-returns-after-rename.md)
 - [M43. The resolution of an older draft replaces an amendment](bug-m43-resolution-replaces-amendment.md)
+- [M44. After a lower draft's `add_add` conflict is resolved, an upper draft moves main's file](bug-m44-upper-draft-moves-main-file.md)
+- [M45. The rebase of an amendment edits the wrong file, or drops a deletion](bug-m45-amendment-loses-file-identity.md)
+- [M46. The rerun of a resolution is refused if it moves the file to a path that the draft frees](bug-m46-rerun-of-resolution-at-freed-path.md)
 - [D1. A landed change stays open, and a queue lands it again after its revert](bug-d1-landed-change-stays-open.md)
 - [D2. A change lands after its author abandoned its only open draft](bug-d2-withdrawn-change-lands.md)
 - [D3. A delayed attempt lists a withdrawn change again](bug-d3-late-attempt-relists-draft.md)
@@ -281,6 +288,12 @@ One file for each bug: who found it, its cause, the fix, what that cost, and its
 - [D40. A commit before the workspace could move skips `--require-unchanged`](bug-d40-unmoved-commit-skips-guard.md)
 - [D41. The merge queue lands a draft that its author replaced during the check](bug-d41-queue-lands-replaced-draft.md)
 - [D42. `commit --resolved` confirms a conflict that its own update created](bug-d42-commit-confirms-own-conflict.md)
+- [D43. A resolution that discards a draft leaves its earlier resolution open](bug-d43-discard-leaves-resolution-open.md)
+- [D44. The merge queue takes a rebase onto an earlier base for a request to land again](bug-d44-queue-takes-old-base-for-request.md)
+- [D45. A watch shows a draft as open that was never open](bug-d45-watch-shows-superseded-draft-as-open.md)
+- [D46. The rerun of a resolution that moves a file to a freed path is refused](bug-d46-rerun-of-moved-resolution-is-refused.md)
+- [D47. The merge queue guards less than it checked if a draft deletes its only project](bug-d47-queue-guards-only-deleted-project.md)
+- [D48. `piton rebase` fails once a queue has landed every draft](bug-d48-rebase-fails-after-all-drafts-landed.md)
 - [W1. `commit --resolved PATH` resolves every other conflict too](bug-w1-partial-resolve.md)
 - [W2. A rename clears `unresolved`](bug-w2-rename-clears-unresolved.md)
 - [W3. `discard` deletes ignored files when it restores their .gitignore](bug-w3-discard-deletes-ignored.md)
@@ -326,6 +339,7 @@ One file for each bug: who found it, its cause, the fix, what that cost, and its
 - [W43. A rebase conflict that is resolved by keeping an ignored file lands as its deletion](bug-w43-ignored-resolution-lands-deletion.md)
 - [W44. `commit` moves an edit to `.piton/saved` without a warning](bug-w44-saved-edit-without-warning.md)
 - [W45. A land from a subtree that a killed checkout exchanged deletes every other file from main](bug-w45-land-from-exchanged-subtree.md)
+- [W46. `land --resolved` replaces a file of main that no command has shown](bug-w46-rebase-hides-displaced-files.md)
 - [J1. Two chroots share one daemon](bug-j1-daemon-in-another-chroot.md)
 - [J2. In an unreadable working directory, a JVM writes its files elsewhere](bug-j2-unreadable-working-directory.md)
 - [J3. Two signals interrupt the publication of a checkout](bug-j3-repeated-signal.md)
@@ -338,6 +352,7 @@ One file for each bug: who found it, its cause, the fix, what that cost, and its
 - [J10. A socket URL with a trailing slash exits 4](bug-j10-socket-url-slash.md)
 - [J11. A checkout whose daemon exits gives exit code 4 with its directory changed](bug-j11-lost-daemon-exits-4-after-change.md)
 - [J12. `checkout -` and a file size limit end differently in the launcher and in a JVM](bug-j12-launcher-differs-from-jvm.md)
+- [J13. A checkout that the launcher repeats fails after it has changed its directory](bug-j13-repeated-checkout-reads-main-again.md)
 - [N1. Small requests to land one large draft end every store](bug-n1-draft-lands.md)
 - [N2. One landed file makes the blame follower end every store](bug-n2-blame-follower.md)
 - [N3. Requests with long lists of paths end a host or a store](bug-n3-path-lists.md)
@@ -376,6 +391,7 @@ One file for each bug: who found it, its cause, the fix, what that cost, and its
 - [C18. One job's short timeout fails another job's read](bug-c18-shared-timeout.md)
 - [C19. A watch outlives an outage for longer with each host](bug-c19-watch-outlives-outage.md)
 - [C20. A job with a second address fails while its host restarts](bug-c20-launcher-failover.md)
+- [C21. In an outage, an unservable read fails other reads of its changeset](bug-c21-stalled-batch-fails-other-reads.md)
 - [Q1. `grep --exclude ""` hides every match](bug-q1-empty-exclude.md)
 - [Q2. Unicode classes in grep miss characters newer than Unicode 6.0](bug-q2-unicode-classes.md)
 - [Q3. `piton blame` replaces bytes that are not UTF-8](bug-q3-blame-bytes.md)
@@ -388,6 +404,7 @@ One file for each bug: who found it, its cause, the fix, what that cost, and its
 - [Q10. `git apply` rejects a patch below a directory whose name ends with a space](bug-q10-trailing-space.md)
 - [Q11. Grep truncates lines of supplementary characters early](bug-q11-grep-truncation.md)
 - [Q12. Grep rejects RE2's `\C`](bug-q12-any-byte.md)
+- [Q13. A blame is a 413 because of an earlier file at its path](bug-q13-checkpoint-of-another-file.md)
 - [G1. An import drops a directory that one old tree listed twice](bug-g1-repeated-tree-entries.md)
 - [G2. The mirror omits lands that precede the last import](bug-g2-mirror-omits-lands.md)
 - [G3. An export onto the wrong parent builds a wrong mirror](bug-g3-wrong-export-parent.md)
@@ -411,6 +428,7 @@ One file for each bug: who found it, its cause, the fix, what that cost, and its
 - [G21. The import after a restore keeps a file that a lost land deleted](bug-g21-lost-land-undid-surviving-one.md)
 - [G22. A stale spelling from 0.2.0 stops the mirror and its import](bug-g22-stale-spelling-stops-mirror.md)
 - [G23. After a restore, the import stops at a commit of carried lands](bug-g23-import-recreates-carried-changeset.md)
+- [G24. After a restore, the import stops at a land with a long message](bug-g24-import-rejects-exported-message.md)
 - [O1. `restore` accepts a damaged backup](bug-o1-restore-of-damaged-backup.md)
 - [O2. A second restore reuses the epoch](bug-o2-reused-epoch.md)
 - [O3. `verify` calls an intact store damaged after a crash](bug-o3-verify-after-crash.md)
@@ -437,3 +455,4 @@ One file for each bug: who found it, its cause, the fix, what that cost, and its
 - [O24. A store that is down brings back the draft rules of 0.2.0](bug-o24-down-store-closes-release-gate.md)
 - [O25. An upgrade after a rollback to 0.2.0 stops a majority of the stores](bug-o25-upgrade-after-rollback.md)
 - [O26. A store starts as an empty cluster after an interrupted `restore --config`](bug-o26-interrupted-restore.md)
+- [O27. A rejected restore blocks the start that it advises](bug-o27-rejected-restore-blocks-start.md)
