@@ -6,6 +6,7 @@ import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
+import dev.piton.store.replication.StoreCommand;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -41,7 +42,11 @@ abstract class ClusterTestBase {
     cluster.holdProposals();
     int pendingCount = cluster.getPendingCount();
     CompletableFuture<LandResult> result = Lands.startLand(store, request);
-    waitUntil(() -> cluster.getPendingCount() > pendingCount);
+    // A cluster's first write is proposed after the entry of its history id.
+    waitUntil(() ->
+        cluster.getPendingCount() > pendingCount
+            && !(StoreCommand.decode(cluster.getLastPendingEntry())
+                instanceof StoreCommand.BeginHistory));
     return result;
   }
 

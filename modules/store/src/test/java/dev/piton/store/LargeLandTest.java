@@ -11,17 +11,14 @@ import static dev.piton.store.Lands.readFiles;
 import static dev.piton.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.piton.api.Caller;
 import dev.piton.api.FileEdit;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
-import dev.piton.api.Scope;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.FileChange;
-import dev.piton.model.RepositoryPath;
 import dev.piton.store.replication.StoreCommand;
+import dev.piton.store.replication.TipPublication;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
@@ -105,25 +102,30 @@ class LargeLandTest extends ClusterTestBase {
     ChangesetId base = (ChangesetId) advance.lands().getFirst().changesets().getFirst().id();
     List<FileEdit> files = new ArrayList<>(List.of(createFiles("large", 300)));
     files.add(FileEdit.deleteFile("old"));
-    // The scope is checked between the reads of the tip and of the base, and this one is slow.
-    // It runs twice within the land's timeout, so it must take only a small part of that.
-    List<RepositoryPath> landPaths =
-        new ArrayList<>(Collections.nCopies(500_000, RepositoryPath.of("other")));
-    landPaths.add(RepositoryPath.ROOT);
-    Caller caller = new Caller("subject", new Scope(landPaths, false), "");
     FutureTask<LandResult> land =
         new FutureTask<>(
-            () -> store.land(caller, createRequest(base, files.toArray(FileEdit[]::new))));
-    Thread thread = Thread.ofPlatform().start(land);
-    waitUntil(() ->
-        land.isDone()
-            || Stream.of(thread.getStackTrace())
-                .anyMatch(frame -> frame.getMethodName().equals("checkCanLand")));
+            () -> store.land(ADMIN, createRequest(base, files.toArray(FileEdit[]::new))));
 
-    cluster.releaseProposals();
+    // The land finds its base, and the tip before it.
+    synchronized (TipPublication.getMonitor(cluster.getMachine(0))) {
+      Thread.ofPlatform().start(cluster::releaseProposals);
+      waitUntil(() ->
+          Thread.getAllStackTraces().keySet().stream()
+              .anyMatch(thread -> isRunningMethod(thread, "publishVisibleTip")));
+      Thread lander = Thread.ofPlatform().start(land);
+      waitUntil(() ->
+          land.isDone()
+              || (isRunningMethod(lander, "runAttempt")
+                  && lander.getState() != Thread.State.RUNNABLE));
+    }
 
     assertThat(land.get()).isEqualTo(new LandResult.Landed(store.readMain().changeset(), 2));
     assertTreesMatchFiles();
+  }
+
+  private static boolean isRunningMethod(Thread thread, String methodName) {
+    return Stream.of(thread.getStackTrace())
+        .anyMatch(frame -> frame.getMethodName().equals(methodName));
   }
 
   private void assertLastLandIsStaged(int changesetCount) {
