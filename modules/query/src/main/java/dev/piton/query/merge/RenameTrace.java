@@ -19,6 +19,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Follows files from one revision to another by their recorded renames alone: backward to the
@@ -46,6 +47,9 @@ final class RenameTrace {
 
   /** The files that the forward trace saw deleted or replaced, which a revert may restore. */
   private final Map<RepositoryPath, RemovedFile> removedFiles = new HashMap<>();
+
+  /** The paths in {@link #from} of the files that were deleted or replaced at another path. */
+  private final Set<RepositoryPath> vacatedOrigins = new HashSet<>();
 
   private final FileLocations result = FileLocations.createEmpty();
 
@@ -89,7 +93,28 @@ final class RenameTrace {
     }
     visitSteps(to, position, to.getTop().position(), false);
     files.forEach((path, origins) -> origins.forEach(origin -> result.paths().put(origin, path)));
+    markReusedOrigins();
     return result;
+  }
+
+  /** An unrelated file at the old path of a renamed and removed file must not be taken for it. */
+  private void markReusedOrigins() {
+    vacatedOrigins.removeIf(result.paths()::containsKey);
+    if (vacatedOrigins.isEmpty()) {
+      return;
+    }
+    PathValues oldTree = new PathValues(repository, from.getTop().changeset().root());
+    PathValues newTree = new PathValues(repository, to.getTop().changeset().root());
+    oldTree.loadPaths(vacatedOrigins);
+    newTree.loadPaths(vacatedOrigins);
+    vacatedOrigins.stream()
+        .filter(path -> isUnrelated(oldTree.getFile(path), newTree.getFile(path)))
+        .forEach(result.unknownPaths()::add);
+  }
+
+  /** Returns whether {@code other} is a file, and no version of {@code file} for the detector. */
+  private boolean isUnrelated(@Nullable TreeValue file, @Nullable TreeValue other) {
+    return other != null && !RenameFinder.isSimilar(new ScratchContent(repository), file, other);
   }
 
   private void visitSteps(Ancestry ancestry, long after, long through, boolean isBackward) {
@@ -145,6 +170,7 @@ final class RenameTrace {
       parent.loadPaths(paths);
       for (RepositoryPath path : paths) {
         List<RepositoryPath> origins = requireNonNullElse(files.remove(path), List.of());
+        origins.stream().filter(origin -> !origin.equals(path)).forEach(vacatedOrigins::add);
         TreeValue value = parent.getFile(path);
         if (value != null) {
           removedFiles.put(path, new RemovedFile(value, origins));
@@ -256,10 +282,7 @@ final class RenameTrace {
     startFiles(paths, position);
     if (!otherPaths.isEmpty()) {
       Set<RepositoryPath> replacedPaths = startMovedFiles(otherPaths, ownTree, counterpart);
-      replacedPaths.removeIf(path ->
-          tree.getFile(path) == null
-              || RenameFinder.isSimilar(
-                  new ScratchContent(repository), ownTree.getFile(path), tree.getFile(path)));
+      replacedPaths.removeIf(path -> !isUnrelated(ownTree.getFile(path), tree.getFile(path)));
       replacedPaths.forEach(
           path -> result.unknownPaths().addAll(files.getOrDefault(path, List.of())));
       // A renamed file continues at its source.

@@ -56,6 +56,32 @@ class FileIdentityTest extends MergeTestBase {
         .isEqualTo(Map.of("v1", EDITED_FIRST, "current", EDITED_SECOND));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void renameOfARenamedAndRemovedFileDoesNotMoveTheNewOneAtItsOldPath(boolean isReplaced) {
+    landFiles(deleteFile("current"), copyFile("current", "v1", FIRST));
+    landFiles(writeText("current", SUFFIX));
+    if (isReplaced) {
+      landFiles(deleteFile("next"), copyFile("next", "v1", SECOND));
+    } else {
+      landFiles(deleteFile("v1"));
+    }
+
+    assertThat(
+            listConflicts(
+                createDraft(base, deleteFile("current"), copyFile("current", "moved", FIRST))))
+        .containsExactly("moved rename_delete");
+  }
+
+  @Test
+  void editFollowsAnUnrecordedMoveBackToTheOldPath() {
+    landFiles(deleteFile("current"), copyFile("current", "v1", FIRST));
+    landFiles(deleteFile("v1"), writeText("current", FIRST + "more\n"));
+
+    assertThat(readFiles(rebaseDraft(createDraft(base, writeText("current", EDITED_FIRST)))))
+        .isEqualTo(Map.of("current", EDITED_FIRST + "more\n", "next", SECOND));
+  }
+
   @Test
   void editOfAReplacedFileConflicts() {
     landFiles(deleteFile("current"));
