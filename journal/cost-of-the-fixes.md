@@ -1,4 +1,4 @@
-# What the fixes of 0.3.0 to 0.5.0 cost
+# What the fixes of 0.3.0 to 0.6.0 cost
 
 0.2.0 (68fa969) and ca86a750 ran alternately, three times each, on one idle machine of 32 cores:
 
@@ -38,3 +38,15 @@ The same comparison of 68fa969 and b1ff3ca8. The first run of 0.2.0 waited for i
 | Imported commits per second | 305 (204 to 343) | 201 (187 to 217) |
 
 These runs do not cover `piton commit`, which now takes two requests instead of one (D34).
+
+The same comparison of 68fa969 and dfaa2bcc:
+
+| Median (range) | 0.2.0 | 0.6.0 |
+|---|---|---|
+| Lands per second | 10,405 (8,259 to 10,929) | 8,657 (8,597 to 10,488) |
+| New checkout of 300 files, p50 in ms | 19.2 (18.1 to 20.8) | 19.5 (18.0 to 19.9) |
+| Checkout in place, p50 in ms | 26.1 (24.1 to 26.7) | 106 (105 to 118) |
+| Imported commits per second | 332 (266 to 332) | 224 (203 to 246) |
+
+The median land rate is 17% lower, but the ranges overlap. The three runs that waited over 8 s for their virtual processors, two of them of 0.6.0, have the three lowest rates.
+So these runs do not show what a land costs. They do not cover the land of a draft, which now takes a lock (D41).
