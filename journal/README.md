@@ -247,6 +247,7 @@ One file for each bug: who found it, its cause, the fix, what that cost, and its
 - [M45. The rebase of an amendment edits the wrong file, or drops a deletion](bug-m45-amendment-loses-file-identity.md)
 - [M46. The rerun of a resolution is refused if it moves the file to a path that the draft frees](bug-m46-rerun-of-resolution-at-freed-path.md)
 - [M47. A rename moves the new file at the old path of a file that main renamed and deleted](bug-m47-rename-moves-new-file-at-vacated-path.md)
+- [M48. A rebase onto an older revision moves an unrelated file](bug-m48-backward-rebase-moves-unrelated-file.md)
 - [D1. A landed change stays open, and a queue lands it again after its revert](bug-d1-landed-change-stays-open.md)
 - [D2. A change lands after its author abandoned its only open draft](bug-d2-withdrawn-change-lands.md)
 - [D3. A delayed attempt lists a withdrawn change again](bug-d3-late-attempt-relists-draft.md)

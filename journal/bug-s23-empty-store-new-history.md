@@ -55,6 +55,9 @@ An independent tester of this fix (a model) found three gaps:
 **Cost.** A deliberate reset must also empty that directory. So must a first start whose only log is lost before it is replicated; the stores log that step. One byte in a probe response, and one synced file in each epoch. Earlier releases ignore both, so the check needs an upgraded majority. An existing unit must be
 replaced; until then the store logs a warning. The unit passes `systemd-analyze verify`, but was not run under systemd.
 
+**A regression of the fix.** Scripts that reset a local cluster as 0.5.0 documents, with `cluster down` and empty data directories, waited forever; eleven scripts of the caches' bugs showed it.
+A local cluster has no volume that could be lost apart from its keys, so `cluster down` now deletes the markers (`LocalClusterTest.stopDeletesTheRecordOfStartedEpochs`).
+
 **Tests.** `LogMarkerTest`, `HistoryIdentityTest.emptiedStoreWithItsNodeDirectoryServesNothingWithoutCaches`. `emptiedStoreServesNothingUntilItsDiskReturns` now deletes the marker,
 so that it still covers the caches' check.
 

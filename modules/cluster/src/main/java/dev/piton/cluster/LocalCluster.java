@@ -270,9 +270,16 @@ public final class LocalCluster {
     NodeProcesses.killNodes(List.of(getNode(name)));
   }
 
-  /** Drains and stops every node, and keeps the data. */
+  /**
+   * Drains and stops every node, and keeps the data. Deletes each store's record of started epochs,
+   * so that emptying the data directories resets the cluster. A store with data writes it again.
+   */
   public void stop() throws IOException, InterruptedException {
     NodeProcesses.stopNodes(getNodes());
+    for (LocalNode store : getNodes(Role.STORE)) {
+      FileOperations.deleteRecursively(
+          NodeDirectory.of(directory, store.name()).getKeyFiles().getStartedEpochsDirectory());
+    }
   }
 
   /** Kills every node, which is quicker than {@link #stop} for a temporary cluster. */

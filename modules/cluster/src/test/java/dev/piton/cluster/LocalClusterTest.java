@@ -32,6 +32,19 @@ class LocalClusterTest {
   @TempDir private Path directory;
 
   @Test
+  void stopDeletesTheRecordOfStartedEpochs() throws Exception {
+    LocalCluster cluster = LocalCluster.create(directory.resolve("cluster"), SMALL);
+    Path epochsDirectory = cluster.readConfig("store-0").keys().getStartedEpochsDirectory();
+    Path marker = Files.createFile(epochsDirectory.resolve("epoch"));
+
+    cluster.kill();
+    assertThat(marker).exists();
+    cluster.stop();
+    assertThat(marker).doesNotExist();
+    cluster.stop();
+  }
+
+  @Test
   void concurrentlyCreatedClustersShareNoPort() throws Exception {
     List<Callable<LocalCluster>> creations = new ArrayList<>();
     for (int index = 0; index < 4; index++) {
