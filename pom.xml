@@ -44,6 +44,9 @@
     <errorprone.options>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF -Xep:MissingSummary:OFF</errorprone.options>
     <!-- Surefire runs one test JVM for every 5 cores, and at least one. -->
     <forkCount>0.2C</forkCount>
+    <!-- scripts/test sets it for the run of the system tests, which needs every module in the reactor. -->
+    <skipModuleTests>${skipTests}</skipModuleTests>
+    <skipTests>false</skipTests>
   </properties>
 
   <dependencyManagement>
@@ -309,6 +312,7 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx2g</argLine>
+          <skipTests>${skipModuleTests}</skipTests>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <properties>
             <configurationParameters>

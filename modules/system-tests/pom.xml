@@ -31,6 +31,7 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
+          <skipTests>${skipTests}</skipTests>
           <!-- The longest classes, in the packages sim and server, then start first. -->
           <runOrder>reversealphabetical</runOrder>
           <systemPropertyVariables>
