@@ -1,5 +1,7 @@
 package dev.piton.systemtests.harness;
 
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
 import java.nio.file.Path;
 import java.time.Duration;
 
@@ -23,6 +25,21 @@ public final class Distribution {
       isBuilt = true;
     }
     return CHECKOUT.resolve("target/piton");
+  }
+
+  /** Builds the previous release once. Skips the test if the Git history lacks its commit. */
+  public static Path getPreviousExecutable() {
+    Path script = CHECKOUT.resolve("scripts/build-previous-release");
+    String commit = TestCommand.of(script, "--commit").runSuccessfully().getStdout().strip();
+    assumeTrue(
+        TestCommand.of("git", "-C", CHECKOUT, "cat-file", "-e", commit).run().exitCode() == 0,
+        "the Git history lacks commit=" + commit);
+    return Path.of(
+        TestCommand.of(script)
+            .withTimeout(Duration.ofMinutes(15))
+            .runSuccessfully()
+            .getStdout()
+            .strip());
   }
 
   public static Path getExecutable() {

@@ -25,7 +25,7 @@ import tools.jackson.databind.json.JsonMapper;
 public final class TestCluster implements AutoCloseable {
   private final ScratchDirectory scratch = ScratchDirectory.create();
   private final Path directory = scratch.getPath().resolve("cluster");
-  private final Path executable;
+  private volatile Path executable;
   private final Map<String, ProcessHandle> processes = new ConcurrentHashMap<>();
   private final AtomicInteger pathCount = new AtomicInteger();
   private volatile List<TestNode> nodes = List.of();
@@ -93,6 +93,11 @@ public final class TestCluster implements AutoCloseable {
     }
     nodes = List.copyOf(describedNodes);
     return result;
+  }
+
+  /** Nodes and commands that start after this call come from {@code newExecutable}. */
+  public void setExecutable(Path newExecutable) {
+    executable = newExecutable;
   }
 
   public Path getDirectory() {
