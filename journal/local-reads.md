@@ -8,7 +8,7 @@ read of main. Reads outnumber lands by 100 to 600 times, so the lands should pay
 The starting design was scheduled visibility with polled clock bounds. Leases that invalidate block nearly every read at 50 lands/s, and
 acknowledging once all caches have the tip lets main go back between caches. [The share of local reads](local-reads-feasibility.md) was logged on real hosts
 first; [the model and the simulation](local-reads-model.md) and [an independent check](local-reads-check.md) followed.
-[The manual](../docs/local-reads.md) has the rules as built.
+`docs/local-reads.md` of release 0.2.0 has the rules as built.
 
 ## Changes to the starting design
 

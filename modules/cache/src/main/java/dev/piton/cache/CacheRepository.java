@@ -20,12 +20,10 @@ import dev.piton.cache.fetch.ObjectLoader;
 import dev.piton.cache.objects.CachedObject;
 import dev.piton.cache.objects.ObjectCache;
 import dev.piton.cache.tip.MainReader;
-import dev.piton.cache.tip.ScheduleFollower;
 import dev.piton.cache.tip.TipTracker;
 import dev.piton.cache.upstream.CacheDrafts;
 import dev.piton.cache.upstream.ResultCache;
 import dev.piton.cache.upstream.Upstream;
-import dev.piton.io.RawClock;
 import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
 import dev.piton.model.ChangesetId;
@@ -62,7 +60,6 @@ public abstract sealed class CacheRepository implements Repository, AutoCloseabl
   final TipTracker tips = new TipTracker();
   final ObjectCache objects;
   final Fetcher fetcher;
-  final ScheduleFollower follower;
   final MainReader mainReader;
   private final ObjectLoader loader;
   private final DraftService drafts;
@@ -77,16 +74,12 @@ public abstract sealed class CacheRepository implements Repository, AutoCloseabl
       Repository upstreamRepository,
       ObjectCache objects,
       FetchPolicy fetchPolicy,
-      long memoryBytes,
-      int region) {
+      long memoryBytes) {
     this.objects = objects;
     upstream = new Upstream(upstreamRepository);
     loader = new ObjectLoader(upstream, objects);
     fetcher = new Fetcher(fetchPolicy, memoryBytes, objects, loader, tips);
-    follower =
-        new ScheduleFollower(
-            upstream, tips, region, this instanceof HostCache, RawClock::readNanos);
-    mainReader = new MainReader(upstream, follower, tips, objects);
+    mainReader = new MainReader(upstream, tips, objects);
     drafts = new CacheDrafts(upstream);
     changesetsBySequence = new ResultCache<>(memoryBytes / 256, (_, _) -> SMALL_RESULT_BYTES);
     changesetsByGitCommit = new ResultCache<>(memoryBytes / 1024, (_, _) -> SMALL_RESULT_BYTES);
@@ -266,8 +259,7 @@ public abstract sealed class CacheRepository implements Repository, AutoCloseabl
         objects.diskHitCount.sum(),
         loader.missCount.sum(),
         objects.getMemoryBytes(),
-        tips.getFeedLag(),
-        follower.getTracker().getContradictionCount());
+        tips.getFeedLag());
   }
 
   @Override

@@ -12,7 +12,6 @@ package dev.piton.cache;
  * @param upstreamObjects received by fetch or by the feed
  * @param misses objects and walks requested upstream
  * @param feedLag how many changesets the feed is behind {@code sequence}
- * @param clockContradictions responses that showed an assumption of local reads to be false
  */
 public record CacheStatus(
     boolean isReady,
@@ -27,5 +26,4 @@ public record CacheStatus(
     long diskHits,
     long misses,
     long memoryBytes,
-    long feedLag,
-    long clockContradictions) {}
+    long feedLag) {}

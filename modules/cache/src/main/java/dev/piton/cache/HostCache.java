@@ -4,7 +4,6 @@ import dev.piton.api.Deadline;
 import dev.piton.api.FeedSource;
 import dev.piton.api.MainRequest;
 import dev.piton.api.Repository;
-import dev.piton.api.RequestContext;
 import dev.piton.api.Tip;
 import dev.piton.api.TipBundle;
 import dev.piton.cache.fetch.BundleCollector;
@@ -14,16 +13,12 @@ import dev.piton.cache.objects.ClockMemory;
 import dev.piton.cache.objects.DecodedBlobs;
 import dev.piton.cache.objects.ObjectCache;
 import dev.piton.cache.objects.SharedObjectPool;
-import dev.piton.cache.tip.SchedulePoller;
 import dev.piton.cache.tip.TipPoller;
-import dev.piton.model.ChangesetId;
-import dev.piton.model.PitonException;
 import dev.piton.model.StoredObject;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
 /**
@@ -33,26 +28,15 @@ import java.util.function.Function;
 public final class HostCache extends CacheRepository {
   private final DecodedBlobs decodedBlobs;
   private final TipPoller poller;
-  private final Thread pollThread;
-
-  /** The highest sequence that was resolved here. It may be inside a stack, and so is no tip. */
-  private final AtomicLong resolvedSequence = new AtomicLong();
 
   private HostCache(
       Repository upstreamRepository,
       ObjectCache objects,
       DecodedBlobs decodedBlobs,
       CacheOptions options) {
-    super(
-        upstreamRepository,
-        objects,
-        new ColdPathPredictor(objects),
-        options.memoryBytes(),
-        options.region());
+    super(upstreamRepository, objects, new ColdPathPredictor(objects), options.memoryBytes());
     this.decodedBlobs = decodedBlobs;
     poller = new TipPoller(upstream, tips);
-    pollThread =
-        Thread.ofVirtual().name("schedule-poller").start(SchedulePoller.ofHost(follower, tips));
   }
 
   /** Makes no request. Closing the cache does not close {@code upstream}. */
@@ -82,7 +66,6 @@ public final class HostCache extends CacheRepository {
 
   @Override
   public TipBundle readMain(MainRequest request) {
-    long minSequence = resolvedSequence.get();
     Future<TipBundle> response = mainReader.startRead(toUpstreamRequest(request));
     for (MainRequest.Read read : request.reads()) {
       if (read.kind() != MainRequest.Kind.BUNDLE) {
@@ -90,30 +73,7 @@ public final class HostCache extends CacheRepository {
       }
     }
     Tip tip = mainReader.awaitRead(response).tip();
-    return BundleCollector.collectBundle(
-        objects,
-        tip.sequence() < minSequence ? awaitSequence(minSequence) : tip,
-        request.listBundleReads());
-  }
-
-  /**
-   * If the declared round trip is false, a region cache resolves a sequence before the leader
-   * returns it. Waiting for it keeps this host's responses from going back.
-   */
-  private Tip awaitSequence(long sequence) {
-    Tip tip = poller.awaitTip(sequence - 1, RequestContext.getCurrent().getDeadline());
-    if (tip.sequence() < sequence) {
-      throw PitonException.unavailable(
-          "timeout while waiting for main to reach sequence=" + sequence);
-    }
-    return tip;
-  }
-
-  @Override
-  public ChangesetId resolveSequence(long sequence) {
-    ChangesetId changeset = super.resolveSequence(sequence);
-    resolvedSequence.accumulateAndGet(sequence, Math::max);
-    return changeset;
+    return BundleCollector.collectBundle(objects, tip, request.listBundleReads());
   }
 
   /** The prefetch loads content at the known tip, and the bundle adds what has changed since. */
@@ -149,11 +109,5 @@ public final class HostCache extends CacheRepository {
   @Override
   boolean isReady() {
     return true;
-  }
-
-  @Override
-  public void close() {
-    pollThread.interrupt();
-    super.close();
   }
 }

@@ -14,7 +14,6 @@ import dev.piton.api.Repository;
 import dev.piton.api.Tip;
 import dev.piton.api.TipBundle;
 import dev.piton.api.Want;
-import dev.piton.api.visibility.ScheduleTracker;
 import dev.piton.cache.blame.BlameTracker;
 import dev.piton.cache.blame.BlameWarmer;
 import dev.piton.cache.feed.FeedApplier;
@@ -27,8 +26,6 @@ import dev.piton.cache.fetch.SubtreeCache;
 import dev.piton.cache.objects.CachedObject;
 import dev.piton.cache.objects.ObjectCache;
 import dev.piton.cache.objects.TinyLfuMemory;
-import dev.piton.cache.tip.LocalReader;
-import dev.piton.cache.tip.SchedulePoller;
 import dev.piton.cache.tip.TipPoller;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
@@ -37,6 +34,7 @@ import dev.piton.model.RepositoryPath;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +47,6 @@ public final class SharedCache extends CacheRepository {
   private static final Duration MAX_WARMING_TIME = Duration.ofSeconds(30);
 
   private final FeedSource servedFeed;
-  private final LocalReader localReader;
   private final TipPoller poller;
   private final RecentHistory history;
   private final BlameTracker blames;
@@ -67,9 +64,7 @@ public final class SharedCache extends CacheRepository {
         upstreamRepository,
         objects,
         new SubtreeCache(objects, options.memoryBytes() / 8),
-        options.memoryBytes(),
-        options.region());
-    localReader = new LocalReader(follower, mainReader, tips);
+        options.memoryBytes());
     this.servedFeed = servedFeed;
     poller = new TipPoller(upstream, tips);
     history = new RecentHistory(options.memoryBytes() / 16);
@@ -97,7 +92,7 @@ public final class SharedCache extends CacheRepository {
   public static SharedCache openCentral(
       Repository upstream, FeedSource feed, CacheOptions options) {
     FeedRelay relay = new FeedRelay(options.memoryBytes() / 16);
-    SharedCache cache = create(upstream, options.withRegion(ScheduleTracker.NO_REGION), relay);
+    SharedCache cache = create(upstream, options, relay);
     cache.startThreads(feed, 1, relay::publishEvent);
     return cache;
   }
@@ -119,7 +114,6 @@ public final class SharedCache extends CacheRepository {
       startThread("feed-" + index, new FeedSubscription(index, upstream, feed, tips, applier));
     }
     startThread("tip-warmer", warmer);
-    startThread("schedule-poller", SchedulePoller.ofSharedCache(follower, tips, mainReader));
     Supplier<@Nullable Tip> warmTip =
         () -> warmer.hasWarmedTip() && tips.hasFeed() ? applier.findPosition() : null;
     startThread("blame-warmer", new BlameWarmer(blames, history, this, warmTip, blameBytes));
@@ -133,26 +127,14 @@ public final class SharedCache extends CacheRepository {
   /** Asks upstream for the tip alone, since the feed delivers the new objects. */
   @Override
   public TipBundle readMain(MainRequest request) {
-    TipBundle response =
-        localReader.readMain(
-            request,
-            () ->
-                request.reads().stream()
-                    .filter(read -> read.base() == null)
-                    .forEach(this::startPrefetch));
-    Tip tip = response.tip();
+    Future<TipBundle> response = mainReader.startRead(MainRequest.TIP_ONLY);
+    request.reads().stream().filter(read -> read.base() == null).forEach(this::startPrefetch);
+    Tip tip = mainReader.awaitRead(response).tip();
     List<MainRequest.Read> bundleReads = request.listBundleReads();
     if (!bundleReads.isEmpty()) {
       tips.awaitFeed(tip.sequence());
     }
-    return new TipBundle(
-        tip,
-        BundleCollector.collectBundle(objects, tip, bundleReads).objects(),
-        response.schedule());
-  }
-
-  public LocalReader.Counts getMainReadCounts() {
-    return localReader.getCounts();
+    return BundleCollector.collectBundle(objects, tip, bundleReads);
   }
 
   @Override
@@ -166,7 +148,7 @@ public final class SharedCache extends CacheRepository {
   @Override
   public ChangesetId resolveSequence(long sequence) {
     List<HistoryEntry> recent =
-        sequence < 1 || !isVisible(sequence)
+        sequence < 1
             ? null
             : history.findHistory(HistoryQuery.ofLastChange(RepositoryPath.ROOT, sequence));
     return recent != null ? recent.getFirst().changeset() : super.resolveSequence(sequence);
@@ -175,15 +157,8 @@ public final class SharedCache extends CacheRepository {
   @Override
   public List<HistoryEntry> readHistory(HistoryQuery query) {
     tips.awaitFeed(query.throughSequence());
-    List<HistoryEntry> recent =
-        tips.hasFeed() && isVisible(query.throughSequence()) ? history.findHistory(query) : null;
+    List<HistoryEntry> recent = tips.hasFeed() ? history.findHistory(query) : null;
     return recent != null ? recent : super.readHistory(query);
-  }
-
-  /** Under local reads, the recent history runs ahead of what may be shown. */
-  private boolean isVisible(long sequence) {
-    follower.publishVisibleTip();
-    return sequence <= tips.getNewestTip().sequence();
   }
 
   @Override

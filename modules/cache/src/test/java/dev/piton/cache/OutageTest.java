@@ -212,7 +212,7 @@ class OutageTest {
     origin.landFiles(createEdit("unchanged", content));
     try (SharedCache region =
         SharedCache.openRegion(
-            origin, origin, new CacheOptions(256 << 10, directory, DISK_BYTES, 0))) {
+            origin, origin, new CacheOptions(256 << 10, directory, DISK_BYTES))) {
       waitUntil(() -> region.getStatus().isReady());
       for (int index = 0; index < 200; index++) {
         StoredObject blob = createBlob();
@@ -245,7 +245,7 @@ class OutageTest {
   }
 
   private CacheOptions createOptions() {
-    return new CacheOptions(CacheFixtures.MEMORY_BYTES, directory, DISK_BYTES, 0);
+    return new CacheOptions(CacheFixtures.MEMORY_BYTES, directory, DISK_BYTES);
   }
 
   private StoredObject createBlob() {

@@ -70,9 +70,7 @@ public class HttpRepository implements Repository, FeedSource {
   @Override
   public TipBundle readMain(MainRequest request) {
     TipBundle bundle;
-    if (request.isPoll()) {
-      bundle = callRpc(Rpc.POLL_MAIN, null, true);
-    } else if (request.equals(MainRequest.TIP_ONLY)) {
+    if (request.equals(MainRequest.TIP_ONLY)) {
       bundle = callRpc(Rpc.READ_MAIN, null, true);
     } else {
       bundle = callRpc(Rpc.READ_MAIN_BUNDLE, null, request);

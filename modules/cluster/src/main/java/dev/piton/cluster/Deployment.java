@@ -43,11 +43,9 @@ public record Deployment(List<NodeUpdate> nodes, List<String> removedNodes) {
   public record NodeUpdate(
       String name, String role, int region, String address, Action action, List<String> files) {}
 
-  /**
-   * Returns whether the topology has a {@code min_round_trip_ms}, which only release 0.2.0 used.
-   */
+  /** Returns whether the topology has a {@code min_round_trip_ms}, which has no effect. */
   public static boolean declaresRoundTrips(Path topologyFile) throws IOException {
-    return !TopologyFile.read(topologyFile).topology().minRoundTrips().isEmpty();
+    return TopologyFile.read(topologyFile).declaresRoundTrips();
   }
 
   /**

@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 
 /** Places the nodes of a {@link ClusterShape} on this machine. */
 final class LocalTopology {
@@ -38,7 +37,7 @@ final class LocalTopology {
                 shape.getHeapBytes(role)));
       }
     }
-    return new Topology(nodes, Map.of());
+    return new Topology(nodes);
   }
 
   static Path getDataDirectory(Path directory, String nodeName) {

@@ -5,21 +5,14 @@ import dev.piton.config.NodeConfig.Raft;
 import dev.piton.config.NodeConfig.StorePeer;
 import dev.piton.config.Role;
 import java.net.URI;
-import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 
-/**
- * A cluster's nodes. The only place that decides who connects to whom.
- *
- * @param minRoundTrips by region with local reads
- */
-record Topology(List<NodeSpec> nodes, Map<Integer, Duration> minRoundTrips) {
+/** A cluster's nodes. The only place that decides who connects to whom. */
+record Topology(List<NodeSpec> nodes) {
   static final int MAX_STORE_COUNT = 9;
 
   Topology {
     nodes = List.copyOf(nodes);
-    minRoundTrips = Map.copyOf(minRoundTrips);
   }
 
   List<URI> getUpstreams(NodeSpec node) {
@@ -35,8 +28,7 @@ record Topology(List<NodeSpec> nodes, Map<Integer, Duration> minRoundTrips) {
                 directory.getRaftKeyStore(),
                 directory.getRaftTrustStore(),
                 getStorePeers(),
-                List.of(),
-                minRoundTrips);
+                List.of());
     return new NodeConfig(
         node.name(),
         node.role(),

@@ -7,14 +7,11 @@ import dev.piton.config.Role;
 import dev.piton.config.TomlTable;
 import dev.piton.config.Values;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,8 +20,14 @@ import org.jspecify.annotations.Nullable;
  * @param installDirectory where every machine has the distribution
  * @param configDirectory where every machine has its nodes' directories
  * @param user the account that runs the nodes
+ * @param declaresRoundTrips whether it has a {@code min_round_trip_ms}, which has no effect
  */
-record TopologyFile(Topology topology, Path installDirectory, Path configDirectory, String user) {
+record TopologyFile(
+    Topology topology,
+    Path installDirectory,
+    Path configDirectory,
+    String user,
+    boolean declaresRoundTrips) {
   // Each role has its own default ports, so one machine can run a node of every role.
   private static final int FIRST_TLS_PORT = 7440;
   private static final int FIRST_HTTP_PORT = 7080;
@@ -52,31 +55,11 @@ record TopologyFile(Topology topology, Path installDirectory, Path configDirecto
       checkUpstream(nodes.get(index), tables.get(index), nodes);
     }
     return new TopologyFile(
-        new Topology(nodes, readRegions(root, nodes)),
+        new Topology(nodes),
         root.findValue("install_directory", TopologyFile::parsePath).orElse(Path.of("/opt/piton")),
         root.findValue("config_directory", TopologyFile::parsePath).orElse(Path.of("/etc/piton")),
-        root.findValue("user", Values::parseName).orElse("piton"));
-  }
-
-  private static Map<Integer, Duration> readRegions(TomlTable root, List<NodeSpec> nodes) {
-    Map<Integer, Duration> minRoundTrips = NodeConfigFile.readRegions(root);
-    for (TomlTable table : root.getTables("regions")) {
-      int region = table.getValue("region", Values::parseRegion);
-      Set<Role> roles =
-          nodes.stream()
-              .filter(node -> node.region() == region)
-              .map(NodeSpec::role)
-              .collect(Collectors.toSet());
-      if (!roles.contains(Role.REGION)) {
-        throw table.createError("region", "no node with role \"region\" is in this region");
-      }
-      if (roles.contains(Role.STORE)
-          && minRoundTrips.getOrDefault(region, Duration.ZERO).isPositive()) {
-        throw table.createError(
-            "min_round_trip_ms", "a store is in this region, so the minimum is 0");
-      }
-    }
-    return minRoundTrips;
+        root.findValue("user", Values::parseName).orElse("piton"),
+        NodeConfigFile.readObsoleteRegions(root));
   }
 
   private static NodeSpec readNode(TomlTable table) {

@@ -18,9 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SignatureException;
 import java.security.cert.CertificateFactory;
-import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -200,34 +198,14 @@ class DeploymentTest {
   }
 
   @Test
-  void declaredRegionReachesOnlyTheStoresAndNeedsNoRestart() throws IOException {
+  void declaredRoundTripIsAcceptedAndChangesNoNode() throws IOException {
     deployNodes(NODES, false);
 
     Deployment deployment = deployRegions("{region = 1, min_round_trip_ms = 80}, {region = 0}");
 
-    assertThat(readConfig("store-0").getRaft().minRoundTrips())
-        .isEqualTo(Map.of(1, Duration.ofMillis(80)));
-    assertThat(deployment.nodes())
-        .filteredOn(node -> node.action() != Deployment.Action.NONE)
-        .extracting(node -> node.name() + " " + node.action())
-        .containsExactly("store-0 copy");
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      quoteCharacter = '`',
-      textBlock =
-          """
-          {region = 2, min_round_trip_ms = 80} | regions[0].region = 2: no node with role "region"
-          {region = 0, min_round_trip_ms = 1} | min_round_trip_ms = 1: a store is in this region
-          {region = 1, min_round_trip_ms = 501} | expected an integer in 0..500
-          {region = 1, min_round_trip_ms = 79.5} | regions[0].min_round_trip_ms = 79.5
-          {region = 1}, {region = 1} | regions[1].region = 1: another table
-          {min_round_trip_ms = 80} | regions[0].region is missing
-          """)
-  void rejectsBadRegions(String regions, String expected) {
-    assertThatThrownBy(() -> deployRegions(regions)).hasMessageContaining(expected);
+    assertThat(deployment.nodes()).allMatch(node -> node.action() == Deployment.Action.NONE);
+    assertThatThrownBy(() -> deployRegions("{region = 1, leader = true}"))
+        .hasMessageContaining("regions[0].leader");
   }
 
   @Test

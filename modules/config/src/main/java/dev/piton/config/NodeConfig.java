@@ -2,9 +2,7 @@ package dev.piton.config;
 
 import java.net.URI;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -65,22 +63,16 @@ public record NodeConfig(
    *     does not wait. It restores a leader when too few stores remain to pass the recovery gate.
    *     Empty by default, because a write is lost if such a store held its last copy. See
    *     journal/recovery-gate.md
-   * @param minRoundTrips by region with local reads: its minimum round trip to any store. Empty by
-   *     default, because reads then rest on clock rates and on this declaration, and lands take
-   *     longer. Declare a distant region to save the round trip of each read. See
-   *     journal/local-reads.md
    */
   public record Raft(
       HostPort listen,
       Path keyStore,
       Path trustStore,
       List<StorePeer> stores,
-      List<String> lostStores,
-      Map<Integer, Duration> minRoundTrips) {
+      List<String> lostStores) {
     public Raft {
       lostStores = List.copyOf(lostStores);
       stores = List.copyOf(stores);
-      minRoundTrips = Map.copyOf(minRoundTrips);
     }
   }
 
@@ -128,7 +120,7 @@ public record NodeConfig(
   /** Returns a copy with the keys of {@code other} that a running node reloads. */
   public NodeConfig withReloadedKeysOf(NodeConfig other) {
     return raft != null && other.raft != null
-        ? withStores(other.raft.stores()).withMinRoundTrips(other.raft.minRoundTrips())
+        ? withStores(other.raft.stores())
         : withUpstreams(other.upstreams);
   }
 
@@ -143,23 +135,9 @@ public record NodeConfig(
   }
 
   public NodeConfig withStores(List<StorePeer> stores) {
-    return withRaft(stores, getRaft().minRoundTrips());
-  }
-
-  public NodeConfig withMinRoundTrips(Map<Integer, Duration> minRoundTrips) {
-    return withRaft(getRaft().stores(), minRoundTrips);
-  }
-
-  private NodeConfig withRaft(List<StorePeer> stores, Map<Integer, Duration> minRoundTrips) {
     Raft old = getRaft();
     Raft newRaft =
-        new Raft(
-            old.listen(),
-            old.keyStore(),
-            old.trustStore(),
-            stores,
-            old.lostStores(),
-            minRoundTrips);
+        new Raft(old.listen(), old.keyStore(), old.trustStore(), stores, old.lostStores());
     return new NodeConfig(
         name, role, region, epoch, dataDirectory, listeners, upstreams, newRaft, keys, capacity);
   }

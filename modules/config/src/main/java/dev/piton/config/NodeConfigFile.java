@@ -7,18 +7,13 @@ import dev.piton.config.NodeConfig.Raft;
 import dev.piton.config.NodeConfig.StorePeer;
 import java.net.URI;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 
 /** Reads and validates a node's TOML file; docs/configuration.md describes the keys. */
 public final class NodeConfigFile {
-  /** Keeps a leader's wait at its takeover well below the timeout of a request. */
-  public static final int MAX_ROUND_TRIP_MILLIS = 500;
 
   private NodeConfigFile() {}
 
@@ -43,9 +38,7 @@ public final class NodeConfigFile {
     if (role != Role.STORE && root.hasKey("raft")) {
       throw root.createError("raft", "only a store has Raft settings");
     }
-    if (role != Role.STORE && root.hasKey("regions")) {
-      throw root.createError("regions", "only a store declares regions; caches learn them from it");
-    }
+    readObsoleteRegions(root);
     return new NodeConfig(
         name,
         role,
@@ -54,9 +47,19 @@ public final class NodeConfigFile {
         root.getValue("data_directory", root::resolvePath),
         readListeners(root, role),
         readUpstreams(root, role),
-        role == Role.STORE ? readRaft(root.getTable("raft"), name, readRegions(root)) : null,
+        role == Role.STORE ? readRaft(root.getTable("raft"), name) : null,
         readKeys(root.getTable("keys")),
         readCapacity(root.getTable("capacity")));
+  }
+
+  /**
+   * Returns whether a {@code regions} table has {@code min_round_trip_ms}, which existing files may
+   * have and which has no effect.
+   */
+  public static boolean readObsoleteRegions(TomlTable root) {
+    List<TomlTable> tables = root.getTables("regions");
+    tables.forEach(table -> table.allowKeys("region", "min_round_trip_ms"));
+    return tables.stream().anyMatch(table -> table.hasKey("min_round_trip_ms"));
   }
 
   /** Reads a {@code capacity} table, which topology files have too. */
@@ -66,24 +69,6 @@ public final class NodeConfigFile {
         table.findValue("cache_memory", Values::parseSize).orElse(null),
         table.findValue("cache_disk", Values::parseSize).orElse(null),
         table.findValue("disk_reserve", Values::parseSize).orElse(null));
-  }
-
-  /** Reads the minimum round trips of the {@code regions} tables, which topology files have too. */
-  public static Map<Integer, Duration> readRegions(TomlTable root) {
-    Map<Integer, Duration> minRoundTrips = new HashMap<>();
-    Set<Integer> regions = new HashSet<>();
-    for (TomlTable table : root.getTables("regions")) {
-      table.allowKeys("region", "min_round_trip_ms");
-      int region = table.getValue("region", Values::parseRegion);
-      if (!regions.add(region)) {
-        throw table.createError("region", "another table has this region");
-      }
-      table
-          .findValue(
-              "min_round_trip_ms", text -> Values.parseInteger(text, 0, MAX_ROUND_TRIP_MILLIS))
-          .ifPresent(millis -> minRoundTrips.put(region, Duration.ofMillis(millis)));
-    }
-    return minRoundTrips;
   }
 
   private static Listeners readListeners(TomlTable root, Role role) {
@@ -132,8 +117,7 @@ public final class NodeConfigFile {
         table.getValue("token_keys", table::resolvePath));
   }
 
-  private static Raft readRaft(
-      TomlTable table, String nodeName, Map<Integer, Duration> minRoundTrips) {
+  private static Raft readRaft(TomlTable table, String nodeName) {
     table.allowKeys("listen", "key_store", "trust_store", "stores", "lost_stores");
     List<StorePeer> stores = new ArrayList<>();
     Set<String> names = new HashSet<>();
@@ -167,7 +151,6 @@ public final class NodeConfigFile {
         table.getValue("key_store", table::resolvePath),
         table.getValue("trust_store", table::resolvePath),
         stores,
-        lostStores,
-        minRoundTrips);
+        lostStores);
   }
 }

@@ -9,7 +9,6 @@ import dev.piton.io.AtomicFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.StringNode;
 
@@ -72,12 +71,6 @@ public final class NodeConfigWriter {
       appendEntry("raft_address", store.raftAddress());
       appendEntry("url", store.url());
     }
-    new TreeMap<>(raft.minRoundTrips())
-        .forEach((region, roundTrip) -> {
-          text.append("\n[[regions]]\n");
-          appendEntry("region", region);
-          appendEntry("min_round_trip_ms", roundTrip.toMillis());
-        });
   }
 
   private void appendEntry(String key, @Nullable Object value) {

@@ -66,11 +66,7 @@ final class CacheBackend implements Backend {
       HttpTransport transport,
       BooleanSupplier isWarmingUp) {
     CacheOptions options =
-        new CacheOptions(
-            config.getCacheMemoryBytes(),
-            stateDirectory,
-            config.getCacheDiskBytes(),
-            config.region());
+        new CacheOptions(config.getCacheMemoryBytes(), stateDirectory, config.getCacheDiskBytes());
     transport.setTimeListener(clock::recordTime);
     transport.setHistoryTracker(history);
     PitonClient upstream = new PitonClient(createUpstreamOptions(config), transport);
@@ -223,25 +219,6 @@ final class CacheBackend implements Backend {
         "feed.lag",
         "Changesets between the newest known tip and the feed",
         () -> cache.getStatus().feedLag());
-    meters.addCounter(
-        "clock.contradictions",
-        "Responses that showed a stopped clock or a round trip below the declared minimum",
-        () -> (double) cache.getStatus().clockContradictions());
-    if (cache instanceof SharedCache shared) {
-      String readsDescription = "Reads of main, by whether they waited for an upstream response";
-      meters.addCounter(
-          "main.reads",
-          readsDescription,
-          () -> (double) shared.getMainReadCounts().localCount(),
-          "source",
-          "local");
-      meters.addCounter(
-          "main.reads",
-          readsDescription,
-          () -> (double) shared.getMainReadCounts().upstreamCount(),
-          "source",
-          "upstream");
-    }
   }
 
   @Override

@@ -105,9 +105,7 @@ public final class FeedApplier {
       }
     }
     tips.setFeedPosition(position);
-    if (event.isPending()) {
-      tips.observePendingTip(decodeTip(event.changesets().getLast()));
-    } else if (!event.changesets().isEmpty()) {
+    if (!event.changesets().isEmpty()) {
       tips.observeTip(decodeTip(event.changesets().getLast()));
     }
   }

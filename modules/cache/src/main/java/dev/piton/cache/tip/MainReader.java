@@ -50,7 +50,6 @@ public final class MainReader {
   private record Batch(CompletableFuture<TipBundle> result, long startNanos) {}
 
   private final Upstream upstream;
-  private final ScheduleFollower follower;
   private final TipTracker tips;
   private final ObjectCache objects;
 
@@ -70,12 +69,10 @@ public final class MainReader {
   /** The reads of the waiting batch. */
   private final Set<MainRequest.Read> waitingReads = new LinkedHashSet<>();
 
-  public MainReader(
-      Upstream upstream, ScheduleFollower follower, TipTracker tips, ObjectCache objects) {
+  public MainReader(Upstream upstream, TipTracker tips, ObjectCache objects) {
     this.objects = objects;
 
     this.upstream = upstream;
-    this.follower = follower;
     this.tips = tips;
   }
 
@@ -143,7 +140,7 @@ public final class MainReader {
   }
 
   private TipBundle readBundle(MainRequest request) {
-    TipBundle bundle = follower.readUpstream(request);
+    TipBundle bundle = upstream.beginRequest().readMain(request);
     try {
       for (StoredObject object : bundle.objects()) {
         upstream.recordObject(object);
@@ -152,7 +149,7 @@ public final class MainReader {
     } catch (CorruptDataException _) {
       // The objects are optional: a fetch loads the rest, and reports the damage if it recurs.
     }
-    return new TipBundle(bundle.tip(), List.of(), bundle.schedule());
+    return TipBundle.of(bundle.tip());
   }
 
   /** Waits until the batch may start, and returns its request. */

@@ -1,22 +1,18 @@
 package dev.piton.cache.tip;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.piton.api.Deadline;
 import dev.piton.api.Tip;
 import dev.piton.model.PitonException;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The newest tip that a cache may show, and how far its feed has come, which under local reads is
- * further. Neither serves a read of main. Thread-safe.
+ * The newest tip that a cache has seen, and how far its feed has come. Neither serves a read of
+ * main. Thread-safe.
  */
 public final class TipTracker {
   /** About the cost of asking upstream instead. */
@@ -26,9 +22,6 @@ public final class TipTracker {
   private final Condition tipAdvanced = lock.newCondition();
   private final Condition feedAdvanced = lock.newCondition();
   private final AtomicLong landedSequence = new AtomicLong();
-  private final AtomicLong pendingSequence = new AtomicLong();
-  private final AtomicReference<CompletableFuture<Void>> nextPendingTip =
-      new AtomicReference<>(new CompletableFuture<>());
   private volatile Tip newestTip = Tip.GENESIS;
   private volatile Deadline recentUntil = Deadline.after(Duration.ZERO);
 
@@ -54,24 +47,10 @@ public final class TipTracker {
     return recentUntil.isExpired() ? null : newest;
   }
 
-  /** Returns the newest tip of either kind. It must not be shown. */
+  /** Returns the newer of the newest tip and the feed's position, which is set first. */
   public Tip getWarmingTip() {
     Tip position = feedPosition;
     return position == null ? newestTip : Tip.selectNewer(newestTip, position);
-  }
-
-  /** Records a changeset of the feed that only a read of main can show to be visible. */
-  public void observePendingTip(Tip tip) {
-    pendingSequence.accumulateAndGet(tip.sequence(), Math::max);
-    nextPendingTip.getAndSet(new CompletableFuture<>()).complete(null);
-  }
-
-  boolean hasPendingTip() {
-    return pendingSequence.get() > newestTip.sequence();
-  }
-
-  CompletableFuture<Void> getNextPendingTip() {
-    return requireNonNull(nextPendingTip.get());
   }
 
   public boolean hasFeed() {

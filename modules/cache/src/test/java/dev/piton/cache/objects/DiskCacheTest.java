@@ -79,7 +79,7 @@ class DiskCacheTest {
 
   private long countRequestsOfOneRun() {
     try (CacheRepository host =
-        HostCache.open(origin, new CacheOptions(MEMORY_BYTES, directory, 1 << 30, 0))) {
+        HostCache.open(origin, new CacheOptions(MEMORY_BYTES, directory, 1 << 30))) {
       assertThat(fetchIds(host, walk)).isEqualTo(fetchIds(origin, walk));
       return host.getStatus().upstreamRequests();
     }

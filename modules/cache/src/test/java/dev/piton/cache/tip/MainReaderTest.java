@@ -60,25 +60,6 @@ class MainReaderTest {
     released.countDown();
   }
 
-  /**
-   * Under a false declaration, a region cache releases a tip that the leader does not return yet.
-   */
-  @Test
-  void readIncludesASequenceThatTheHostHasResolved() {
-    InMemoryRepository region =
-        new InMemoryRepository() {
-          @Override
-          public TipBundle readMain(MainRequest request) {
-            return TipBundle.of(Tip.GENESIS);
-          }
-        };
-    Tip released = region.landFiles(FileEdit.writeText("f", "1"));
-    CacheRepository host = openHost(region);
-
-    assertThat(host.resolveSequence(1)).isEqualTo(released.changeset());
-    assertThat(host.readMain()).isEqualTo(released);
-  }
-
   @Test
   void everyReadIncludesEveryEarlierLandAndReadsAreBatched() {
     InMemoryRepository origin =
@@ -133,7 +114,6 @@ class MainReaderTest {
     MainReader reader =
         new MainReader(
             upstream,
-            new ScheduleFollower(upstream, tips, 0, true, System::nanoTime),
             tips,
             new ObjectCache(new ClockMemory(1 << 20), null, 0, CachedObject::verify));
     List<Future<TipBundle>> reads =

@@ -66,25 +66,15 @@ public record Rpc<Q, A>(
   private static final Codec<ChangesetId> CHANGESET_ID =
       new Codec<>((id, encoder) -> encoder.writeDigest(id.digest()), Decoder::readChangesetId);
 
-  private static final Codec<TipBundle> TIP_AND_SCHEDULE =
-      new Codec<>(TipBundle::writeWithoutObjects, TipBundle::readWithoutObjects);
-
   public static final Rpc<Boolean, TipBundle> READ_MAIN =
       create(
           "read-main",
           Kind.MAIN,
           Codec.NONE,
-          TIP_AND_SCHEDULE,
+          new Codec<>(
+              (bundle, encoder) -> bundle.tip().writeTo(encoder),
+              decoder -> TipBundle.of(Tip.readFrom(decoder))),
           (repository, _, _) -> repository.readMain(MainRequest.TIP_ONLY));
-
-  /** Not hedged: it takes far longer than the host's reads of main, and no job waits for it. */
-  public static final Rpc<Boolean, TipBundle> POLL_MAIN =
-      create(
-          "poll-main",
-          Kind.LONG_POLL,
-          Codec.NONE,
-          TIP_AND_SCHEDULE,
-          (repository, _, _) -> repository.readMain(MainRequest.POLL));
 
   public static final Rpc<MainRequest, TipBundle> READ_MAIN_BUNDLE =
       create(
@@ -239,7 +229,6 @@ public record Rpc<Q, A>(
   public static final List<Rpc<?, ?>> ALL =
       List.of(
           READ_MAIN,
-          POLL_MAIN,
           READ_MAIN_BUNDLE,
           READ_RECENT_TIP,
           AWAIT_TIP,

@@ -16,13 +16,9 @@ import dev.piton.api.FeedEvent;
 import dev.piton.api.FileEdit;
 import dev.piton.api.HistoryEntry;
 import dev.piton.api.HistoryQuery;
-import dev.piton.api.Horizon;
 import dev.piton.api.MainRequest;
-import dev.piton.api.Schedule;
-import dev.piton.api.TimedTip;
 import dev.piton.api.Tip;
 import dev.piton.api.TipBundle;
-import dev.piton.api.VisibilityPolicy;
 import dev.piton.api.Walker;
 import dev.piton.api.Want;
 import dev.piton.api.query.ConflictException;
@@ -114,22 +110,9 @@ class DecoderFuzzTest {
     ChangesetId id = values.createChangesetId();
     long sequence = values.createCount();
     Tip tip = new Tip(id, sequence, Tree.EMPTY_ID);
-    Schedule schedule =
-        new Schedule(
-            seed >>> 2,
-            new VisibilityPolicy(120_000_000, Map.of(1, 80_000_000L, 2, 0L)),
-            sequence >>> 2,
-            sequence >>> 2,
-            tip,
-            List.of(new TimedTip(tip, sequence >>> 2)));
     checkRpc(values, Rpc.READ_MAIN, true, TipBundle.of(tip));
-    checkRpc(values, Rpc.POLL_MAIN, true, new TipBundle(tip, List.of(), schedule));
     checkRpc(
-        values,
-        Rpc.READ_MAIN_BUNDLE,
-        MainRequest.ofBlame(values.createPath())
-            .withHorizon(new Horizon(seed >>> 2, sequence >>> 2)),
-        new TipBundle(tip, List.of(), schedule));
+        values, Rpc.READ_MAIN_BUNDLE, MainRequest.ofBlame(values.createPath()), TipBundle.of(tip));
     checkRpc(
         values,
         Rpc.READ_MAIN_BUNDLE,

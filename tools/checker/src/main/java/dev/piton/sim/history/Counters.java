@@ -7,8 +7,6 @@ public final class Counters {
   public static final String OBJECT_MISSES = "object_misses";
   public static final String UPSTREAM_REQUESTS = "upstream_requests";
   public static final String UPSTREAM_OBJECTS = "upstream_objects";
-  public static final String LOCAL_MAIN_READS = "local_main_reads";
-  public static final String UPSTREAM_MAIN_READS = "upstream_main_reads";
   public static final String CROSS_REGION_BYTES = "cross_region_bytes";
   public static final String GC_PAUSE_MILLIS = "gc_pause_ms";
 

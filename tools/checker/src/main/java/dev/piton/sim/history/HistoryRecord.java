@@ -226,18 +226,7 @@ public sealed interface HistoryRecord {
    * @param startMicros time 0 of the trace; equal on all machines of one run
    * @param traceJobCount the jobs of the whole trace, on all machines
    * @param setup how the run was configured, for the report
-   * @param hasLocalReads whether a store was known to declare a region at {@code startMicros}
    */
-  record End(
-      long startMicros,
-      long durationMicros,
-      long traceJobCount,
-      Map<String, String> setup,
-      boolean hasLocalReads)
-      implements HistoryRecord {
-    public End(
-        long startMicros, long durationMicros, long traceJobCount, Map<String, String> setup) {
-      this(startMicros, durationMicros, traceJobCount, setup, false);
-    }
-  }
+  record End(long startMicros, long durationMicros, long traceJobCount, Map<String, String> setup)
+      implements HistoryRecord {}
 }

@@ -7,7 +7,6 @@ import dev.piton.sim.report.Report;
 import dev.piton.sim.report.Report.FaultResult;
 import dev.piton.sim.report.Report.Interval;
 import dev.piton.sim.report.Report.Latency;
-import dev.piton.sim.report.ReportText;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -236,7 +235,6 @@ public final class ReportPage {
         .forEach((group, outcomes) ->
             outcomes.forEach((outcome, count) -> counts.add(List.of(group, outcome, count))));
     page.append("<h2>Outcomes</h2>").appendTable(List.of("kind", "outcome", "count"), counts);
-    ReportText.formatLocalReads(report).forEach(line -> page.append("<p>%s</p>", line));
     page.append("<h2>Setup</h2>")
         .appendTable(
             List.of(),

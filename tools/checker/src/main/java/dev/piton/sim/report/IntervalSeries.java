@@ -1,6 +1,5 @@
 package dev.piton.sim.report;
 
-import dev.piton.sim.history.Counters;
 import dev.piton.sim.history.HistoryRecord.End;
 import dev.piton.sim.history.HistoryRecord.Job;
 import dev.piton.sim.history.HistoryRecord.Sample;
@@ -23,7 +22,6 @@ final class IntervalSeries {
   private final Map<Long, Bucket> buckets = new TreeMap<>();
   private final Map<String, Sample> previousSamples = new HashMap<>();
   private final TierCounters totals = new TierCounters();
-  private final Map<Integer, TierCounters> totalsByRegion = new TreeMap<>();
 
   IntervalSeries(End run) {
     startMicros = run.startMicros();
@@ -54,11 +52,6 @@ final class IntervalSeries {
       long middleMicros = previous.atMicros() + spanMicros * (2 * index + 1) / (2 * secondCount);
       if (middleMicros < startMicros + durationSeconds * 1_000_000) {
         totals.addIncrease(previous, sample, 1.0 / secondCount);
-        if (sample.region() != null) {
-          totalsByRegion
-              .computeIfAbsent(sample.region(), _ -> new TierCounters())
-              .addIncrease(previous, sample, 1.0 / secondCount);
-        }
         getBucket(middleMicros).counters().addIncrease(previous, sample, 1.0 / secondCount);
       }
     }
@@ -66,23 +59,6 @@ final class IntervalSeries {
 
   Map<String, Map<String, Double>> getTierRates() {
     return totals.toRates((double) durationSeconds);
-  }
-
-  Map<String, Report.MainReads> getMainReadsByRegion() {
-    Map<String, Report.MainReads> readsByRegion = new TreeMap<>();
-    totalsByRegion.forEach((region, counters) -> {
-      long localCount = Math.round(counters.getTotal("region", Counters.LOCAL_MAIN_READS));
-      long upstreamCount = Math.round(counters.getTotal("region", Counters.UPSTREAM_MAIN_READS));
-      if (localCount + upstreamCount > 0) {
-        readsByRegion.put(
-            region.toString(),
-            new Report.MainReads(
-                localCount,
-                upstreamCount,
-                TierCounters.round((double) localCount / (localCount + upstreamCount))));
-      }
-    });
-    return readsByRegion;
   }
 
   List<Interval> listIntervals() {

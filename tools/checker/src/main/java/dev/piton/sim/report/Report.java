@@ -33,7 +33,6 @@ public record Report(
     Latency landRequest,
     Latency startDelay,
     Map<String, Map<String, Long>> counts,
-    LocalReads localReads,
     List<FaultResult> faults,
     List<ClockOffset> clockOffsets,
     Map<String, Map<String, Double>> tiers,
@@ -43,19 +42,6 @@ public record Report(
   public List<String> formatLines() {
     return ReportText.formatSummary(this);
   }
-
-  /**
-   * Reads of main inside a region.
-   *
-   * @param enabled whether they were on at the start of the trace, or served any read later
-   * @param regions by region whose caches counted a read of main
-   */
-  public record LocalReads(boolean enabled, Map<String, MainReads> regions) {}
-
-  /**
-   * The reads of main that the caches of one region served, by whether they waited for upstream.
-   */
-  public record MainReads(long localCount, long upstreamCount, double localShare) {}
 
   /** The violations of one promise. */
   public record PromiseResult(long violationCount, List<String> examples) {}

@@ -56,7 +56,6 @@ public final class ReportBuilder {
   private End run = new End(0, 0, 0, Map.of());
   private IntervalSeries timeline = new IntervalSeries(run);
   private long lastAuditMicros;
-  private boolean hasLocalReads;
 
   private ReportBuilder() {}
 
@@ -75,15 +74,12 @@ public final class ReportBuilder {
     switch (record) {
       case End end when end.startMicros() > run.startMicros() -> {
         run = end;
-        hasLocalReads = end.hasLocalReads();
         timeline = new IntervalSeries(end);
         setup.clear();
         setup.putAll(end.setup());
       }
-      case End end when end.startMicros() == run.startMicros() -> {
-        end.setup().forEach(setup::putIfAbsent);
-        hasLocalReads |= end.hasLocalReads();
-      }
+      case End end when end.startMicros() == run.startMicros() ->
+          end.setup().forEach(setup::putIfAbsent);
       case Audit audit -> lastAuditMicros = Math.max(lastAuditMicros, audit.startMicros());
       case NodeExit exit -> nodeExits.add(exit);
       case Fault fault -> faults.add(new FaultImpact(fault));
@@ -228,18 +224,10 @@ public final class ReportBuilder {
         landRequest.toLatency(),
         startDelay.toLatency(),
         counts,
-        summarizeLocalReads(),
         faults.stream().map(impact -> impact.toResult(run.startMicros())).toList(),
         result.clockOffsets(),
         timeline.getTierRates(),
         timeline.listIntervals());
-  }
-
-  private Report.LocalReads summarizeLocalReads() {
-    Map<String, Report.MainReads> mainReads = timeline.getMainReadsByRegion();
-    return new Report.LocalReads(
-        hasLocalReads || mainReads.values().stream().anyMatch(reads -> reads.localCount() > 0),
-        mainReads);
   }
 
   private List<String> listFailures(long jobCount, long resultCount) {

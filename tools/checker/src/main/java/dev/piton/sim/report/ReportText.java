@@ -26,7 +26,6 @@ public final class ReportText {
     report
         .tiers()
         .forEach((tier, rates) -> lines.add("%-12s %s".formatted(tier, formatRates(rates))));
-    lines.addAll(formatLocalReads(report));
     lines.addAll(formatFaults(report));
     report
         .counts()
@@ -59,22 +58,6 @@ public final class ReportText {
     addRows(lines, "", report.operations());
     addRows(lines, "", Map.of("land request", report.landRequest()));
     return lines;
-  }
-
-  /** Returns one line for each region, or none if local reads were off. */
-  public static List<String> formatLocalReads(Report report) {
-    if (!report.localReads().enabled()) {
-      return List.of();
-    }
-    return report.localReads().regions().entrySet().stream()
-        .map(region ->
-            String.format(
-                Locale.ROOT,
-                "region %s: %.2f%% of the reads of main were local; %d went upstream",
-                region.getKey(),
-                100 * region.getValue().localShare(),
-                region.getValue().upstreamCount()))
-        .toList();
   }
 
   /** Returns one line for each fault. */

@@ -83,7 +83,6 @@ class ReportPageTest {
         COMPLETED,
         COMPLETED,
         Map.of(text, Map.of(text, 1L)),
-        new Report.LocalReads(false, Map.of()),
         List.of(new FaultResult(1000, 9000, text, text, List.of(text), null, 5.0, 7, operations)),
         List.of(),
         tiers,

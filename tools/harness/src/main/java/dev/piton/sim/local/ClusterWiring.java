@@ -98,7 +98,7 @@ record ClusterWiring(
         .filter(ClusterWiring::affectsNetwork)
         .anyMatch(fault ->
             switch (fault.target().kind()) {
-              case STORE_LEADER, STORE_FOLLOWER, STORES -> endpoint.name().startsWith("store-");
+              case STORE_LEADER, STORE_FOLLOWER -> endpoint.name().startsWith("store-");
               case CENTRAL_CACHE -> endpoint.name().startsWith("central-");
               case REGION_CACHE ->
                   endpoint.name().startsWith("region-")

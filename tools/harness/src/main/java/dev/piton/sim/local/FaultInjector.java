@@ -1,7 +1,6 @@
 package dev.piton.sim.local;
 
 import dev.piton.cluster.LocalNode;
-import dev.piton.config.NodeConfig;
 import dev.piton.config.Role;
 import dev.piton.sim.history.HistoryRecord.Fault;
 import dev.piton.sim.history.HistoryRecord.NodeExit;
@@ -10,7 +9,6 @@ import dev.piton.sim.network.SimulatedNetwork;
 import dev.piton.sim.run.RunClock;
 import dev.piton.sim.run.Tasks;
 import dev.piton.sim.trace.FaultTarget;
-import dev.piton.sim.trace.LocalReadSwitch;
 import dev.piton.sim.trace.TraceEvent;
 import dev.piton.sim.trace.TraceEvent.FaultAction;
 import dev.piton.sim.trace.VoterChange;
@@ -18,7 +16,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -26,7 +23,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /**
@@ -37,27 +33,21 @@ final class FaultInjector implements AutoCloseable {
   /** After a failed writeback, later entries are synced for this long before the power loss. */
   private static final Duration POWER_LOSS_DELAY = Duration.ofSeconds(2);
 
-  private static final Duration CLAIM_POLL_INTERVAL = Duration.ofMillis(50);
-
   private final ClusterWiring wiring;
   private final List<NodeProcess> nodes;
   private final StoreMembership membership;
-  private final Map<Integer, Duration> minRoundTrips;
   private final HostFleet fleet;
   private final HistoryWriter history;
   private final Set<String> faultedNames = ConcurrentHashMap.newKeySet();
   private final ExecutorService executor =
       Executors.newThreadPerTaskExecutor(Thread.ofPlatform().daemon().name("fault").factory());
 
-  /** {@code minRoundTrips} is what the stores declare after local reads are switched on. */
   FaultInjector(
       ClusterWiring wiring,
       List<NodeProcess> nodes,
       StoreMembership membership,
-      Map<Integer, Duration> minRoundTrips,
       HostFleet fleet,
       HistoryWriter history) {
-    this.minRoundTrips = minRoundTrips;
     this.wiring = wiring;
     this.nodes = nodes;
     this.membership = membership;
@@ -108,8 +98,7 @@ final class FaultInjector implements AutoCloseable {
       boolean needsNode =
           fault.target().kind() != FaultTarget.Kind.REGION
               || (fault.action() != FaultAction.PARTITION && fault.action() != FaultAction.SLOW);
-      LocalReadSwitch localReadSwitch = fault.localReadSwitch();
-      if (needsNode && localReadSwitch == null) {
+      if (needsNode) {
         subjects.addAll(claimSubjects(fault.target()));
         if (subjects.isEmpty()) {
           throw new IOException("skipped, since no such node was running and free of other faults");
@@ -121,8 +110,6 @@ final class FaultInjector implements AutoCloseable {
       if (voterChange != null) {
         startMicros = RunClock.readMicros();
         changeVoters((NodeProcess) subjects.getFirst(), voterChange, fault.durationMillis());
-      } else if (localReadSwitch != null) {
-        switchLocalReads(localReadSwitch, fault.durationMillis());
       } else {
         Undo undo = applyFault(fault, subjects);
         startMicros = RunClock.readMicros();
@@ -165,34 +152,6 @@ final class FaultInjector implements AutoCloseable {
     }
   }
 
-  /** Claims one store at a time, so that other faults can overlap the switch. */
-  private synchronized void switchLocalReads(LocalReadSwitch change, long intervalMillis)
-      throws IOException, InterruptedException {
-    UnaryOperator<NodeConfig> update =
-        config -> config.withMinRoundTrips(change.isEnabled() ? minRoundTrips : Map.of());
-    boolean restarts = change.method() == LocalReadSwitch.Method.RESTART;
-    for (NodeProcess store : membership.getInitialVoters()) {
-      while (!faultedNames.add(store.getName())) {
-        Thread.sleep(CLAIM_POLL_INTERVAL);
-      }
-      try {
-        recordNodeExits(List.of(store));
-        if (restarts) {
-          wiring.cluster().stopNode(store.getName());
-        }
-        wiring.cluster().updateConfig(store.getName(), update);
-        store.startIfStopped();
-        store.waitUntilReady();
-      } finally {
-        faultedNames.remove(store.getName());
-      }
-      Thread.sleep(intervalMillis);
-    }
-    for (NodeProcess spare : membership.getSpares()) {
-      wiring.cluster().updateConfig(spare.getName(), update);
-    }
-  }
-
   private interface Undo {
     void undoFault() throws InterruptedException;
   }
@@ -219,7 +178,7 @@ final class FaultInjector implements AutoCloseable {
         setDiskMode(processes, FaultyDisk.Mode.FAILING_SYNCS);
         yield () -> restartAndCutPower(processes);
       }
-      case CHANGE_VOTERS, SWITCH_LOCAL_READS ->
+      case CHANGE_VOTERS ->
           throw new IllegalArgumentException("fault=" + fault + " lacks its action's parameters");
       case STEP_CLOCK -> {
         Duration offset = Duration.ofMillis(fault.offsetMillis());
@@ -310,7 +269,7 @@ final class FaultInjector implements AutoCloseable {
         .filter(process -> {
           LocalNode node = process.node();
           return switch (target.kind()) {
-            case STORE_LEADER, STORE_FOLLOWER, STORES -> node.role() == Role.STORE;
+            case STORE_LEADER, STORE_FOLLOWER -> node.role() == Role.STORE;
             case CENTRAL_CACHE -> node.role() == Role.CENTRAL;
             case REGION_CACHE -> node.role() == Role.REGION && node.region() == target.index();
             case REGION -> node.region() == target.index();

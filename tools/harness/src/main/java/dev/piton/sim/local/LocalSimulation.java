@@ -5,7 +5,6 @@ import dev.piton.client.PitonClient;
 import dev.piton.cluster.ClusterShape;
 import dev.piton.cluster.LocalCluster;
 import dev.piton.cluster.LocalNode;
-import dev.piton.config.NodeConfigFile;
 import dev.piton.config.Role;
 import dev.piton.git.GitImporter;
 import dev.piton.git.ImportProgress;
@@ -14,7 +13,6 @@ import dev.piton.model.Tree;
 import dev.piton.model.TreeId;
 import dev.piton.model.TreeValue;
 import dev.piton.sim.GitRepositories;
-import dev.piton.sim.OptionRanges;
 import dev.piton.sim.history.Counters;
 import dev.piton.sim.history.HistoryRecord.End;
 import dev.piton.sim.history.HistoryWriter;
@@ -127,26 +125,6 @@ public final class LocalSimulation {
                 .formatted(fault.describeAction(), fault.target()));
       }
     }
-    if (usesLocalReads(options, summary)) {
-      options
-          .localReads()
-          .getMinRoundTrips(options.delays())
-          .values()
-          .forEach(roundTrip ->
-              OptionRanges.checkRange(
-                  "min_round_trip_ms",
-                  roundTrip.toMillis(),
-                  0,
-                  NodeConfigFile.MAX_ROUND_TRIP_MILLIS));
-    } else if (options.localReads().declaredRoundTrip() != null) {
-      throw PitonException.invalidRequest(
-          "--declared-round-trip needs --local-reads, or a trace with action=switch-local-reads");
-    }
-  }
-
-  private static boolean usesLocalReads(SimulationOptions options, TraceSummary summary) {
-    return options.localReads().isEnabled()
-        || summary.getFaults().stream().anyMatch(fault -> fault.localReadSwitch() != null);
   }
 
   private ClusterShape createShape() {
@@ -179,28 +157,11 @@ public final class LocalSimulation {
         heapBytes);
   }
 
-  private void declareRoundTrips(Map<Integer, Duration> minRoundTrips) throws IOException {
-    for (LocalNode store : cluster.getNodes(Role.STORE)) {
-      cluster.updateConfig(store.name(), config -> config.withMinRoundTrips(minRoundTrips));
-    }
-  }
-
   private void runCluster(ClusterWiring wiring, HistoryWriter history, String branch)
       throws IOException, InterruptedException {
     progress.accept("Starting " + nodes.size() + " nodes");
     StoreMembership membership =
         new StoreMembership(cluster, nodes.subList(0, options.storeCount()), spareStores);
-    Map<Integer, Duration> minRoundTrips = options.localReads().getMinRoundTrips(options.delays());
-    if (usesLocalReads(options, summary)) {
-      // Without the delays, a declaration would be false before the replay.
-      wiring.network().setRegionDelays(options.delays());
-      setup.put(
-          "local_reads",
-          "%s at the start; the declared minimum round trips are %s ms"
-              .formatted(
-                  options.localReads().isEnabled() ? "on" : "off",
-                  minRoundTrips.values().stream().map(Duration::toMillis).toList()));
-    }
     for (NodeProcess node : nodes) {
       node.startIfStopped();
     }
@@ -216,8 +177,7 @@ public final class LocalSimulation {
                 options.delays().describeDelays()));
     try (PitonClient stores = PitonClient.connect(fixture.listStoreUrls(), cluster.getToken());
         HostFleet fleet = new HostFleet(wiring);
-        FaultInjector faults =
-            new FaultInjector(wiring, nodes, membership, minRoundTrips, fleet, history);
+        FaultInjector faults = new FaultInjector(wiring, nodes, membership, fleet, history);
         ProcessReadExecutor processes =
             new ProcessReadExecutor(
                 options.executable(),
@@ -242,9 +202,7 @@ public final class LocalSimulation {
       runner.prepareHosts(fleet.getHosts(), 0);
       warmUp(runner, fleet, wiring.network());
       fixture.waitUntilIdle(COMPILATION_TIMEOUT);
-      if (options.localReads().isEnabled()) {
-        declareRoundTrips(minRoundTrips);
-      }
+
       runner.skipChangesets(importedCount, Tasks.retryTransient(stores::readMain).sequence());
       runner.prepareHosts(fleet.getHosts(), summary.getMaxLag());
       Duration maxP99 = options.maxRateP99();
@@ -252,8 +210,7 @@ public final class LocalSimulation {
           new TraceReplay(options, summary, runner, fleet, faults, history, progress);
       List<CounterSampler.Source> sources = listCounterSources(fleet, wiring.network());
       End end;
-      try (MainObserver observer =
-          options.localReads().observesMain() ? startObserver(history) : null) {
+      try (MainObserver observer = options.observesMain() ? startObserver(history) : null) {
         end =
             maxP99 == null
                 ? replay.replayOnce(sources, setup)

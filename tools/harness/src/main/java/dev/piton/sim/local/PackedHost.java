@@ -29,9 +29,7 @@ final class PackedHost implements FaultSubject, AutoCloseable {
   PackedHost(int number, Supplier<PitonClient> connector, long cacheBytes, SharedObjectPool pool) {
     this.pool = pool;
     this.connector = connector;
-    options =
-        CacheOptions.ofMemory(cacheBytes)
-            .withRegion(Math.floorMod(number, TraceEvent.REGION_COUNT));
+    options = CacheOptions.ofMemory(cacheBytes);
     upstream = connector.get();
     cache = openCache();
     host = new SimulatedHost(number, cache, null);

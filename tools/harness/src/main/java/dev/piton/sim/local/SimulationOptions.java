@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param jobMode if reads are processes, so are hosts; otherwise both share this JVM
  * @param hostCacheBytes null for a tenth of the compressed tip, as far as the heap allows
  * @param workDirectory an empty directory for the cluster and the jobs' files
+ * @param observesMain whether a {@link dev.piton.sim.run.MainObserver} runs during the trace
  * @param maxRateP99 null replays the trace once; otherwise the checkout p99 within which to search
  *     for the highest rate
  */
@@ -27,7 +28,7 @@ public record SimulationOptions(
     int centralCount,
     int cachesPerRegion,
     RegionDelays delays,
-    LocalReadOptions localReads,
+    boolean observesMain,
     Duration warmUp,
     JobMode jobMode,
     @Nullable Long hostCacheBytes,

@@ -41,12 +41,7 @@ record TraceReplay(
         "Replaying %d jobs over %d s"
             .formatted(summary.getJobCount(), summary.getDurationSeconds()));
     Extent extent = replayTrace(1, sources, () -> false);
-    return new End(
-        extent.startMicros(),
-        extent.durationMicros(),
-        summary.getJobCount(),
-        setup,
-        options.localReads().isEnabled());
+    return new End(extent.startMicros(), extent.durationMicros(), summary.getJobCount(), setup);
   }
 
   /** Returns the history's last record, which selects the highest trial that was sustained. */
@@ -63,12 +58,7 @@ record TraceReplay(
       setup.put("trial_" + (index + 1), trials.get(index).describe());
     }
     setup.put("max_rate", best.isSustained() ? best.describe() : "no trial met the criterion");
-    return new End(
-        best.startMicros(),
-        best.durationMicros(),
-        best.jobCount(),
-        setup,
-        options.localReads().isEnabled());
+    return new End(best.startMicros(), best.durationMicros(), best.jobCount(), setup);
   }
 
   private Trial runTrial(double readFraction, Duration maxP99, List<CounterSampler.Source> sources)

@@ -117,14 +117,12 @@ public final class MachineReplay {
                 + " s of reads and merges unrelated to the trace, checked but not timed");
       }
       RunClock.sleepUntil(machine.getEndMicros() + 1_500_000);
-      NodeConfig.Raft raft = machine.config.raft();
       history.writeRecord(
           new End(
               machine.startMicros,
               machine.totals.durationMicros(),
               machine.totals.jobCount(),
-              setup,
-              raft != null && !raft.minRoundTrips().isEmpty()));
+              setup));
     }
     return machine.jobs.size();
   }

@@ -26,7 +26,6 @@ import tools.jackson.databind.JsonNode;
  * trace uses. Each result constrains every later read of main. Failed requests are not recorded.
  */
 public final class MainObserver implements AutoCloseable {
-  /** Well below the visibility delay of local reads, so that a premature disclosure is sampled. */
   private static final Duration POLL_INTERVAL = Duration.ofMillis(25);
 
   private static final Duration MAIN_INTERVAL = Duration.ofMillis(100);

@@ -35,8 +35,6 @@ public record NodeMonitor(URI url, String token) {
           Map.entry("piton_cache_lookups_total/miss", Counters.OBJECT_MISSES),
           Map.entry("piton_upstream_requests_total", Counters.UPSTREAM_REQUESTS),
           Map.entry("piton_upstream_objects_total", Counters.UPSTREAM_OBJECTS),
-          Map.entry("piton_main_reads_total/local", Counters.LOCAL_MAIN_READS),
-          Map.entry("piton_main_reads_total/upstream", Counters.UPSTREAM_MAIN_READS),
           Map.entry("piton_land_batches_total", "land_batches"),
           Map.entry("piton_land_swaps_total", "land_swaps"),
           Map.entry("piton_store_fetched_objects_total", "fetched_objects"),

@@ -9,7 +9,6 @@ import dev.piton.sim.generate.RepositoryShape;
 import dev.piton.sim.generate.TraceGenerator;
 import dev.piton.sim.generate.TraceShape;
 import dev.piton.sim.generate.Workload;
-import dev.piton.sim.local.LocalReadOptions;
 import dev.piton.sim.local.LocalSimulation;
 import dev.piton.sim.local.SimulationOptions;
 import dev.piton.sim.network.RegionDelays;
@@ -70,7 +69,7 @@ public final class DemoCommand implements Subcommand {
               1,
               1,
               RegionDelays.ofRoundTrip(ROUND_TRIP),
-              LocalReadOptions.OFF,
+              false,
               WARM_UP,
               JobMode.SDK,
               null,

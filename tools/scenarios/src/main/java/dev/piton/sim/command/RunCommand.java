@@ -4,7 +4,6 @@ import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.Subcommand;
 import dev.piton.git.JgitEnvironment;
 import dev.piton.sim.InvalidInputException;
-import dev.piton.sim.local.LocalReadOptions;
 import dev.piton.sim.local.LocalSimulation;
 import dev.piton.sim.local.SimulationOptions;
 import dev.piton.sim.network.RegionDelays;
@@ -73,18 +72,6 @@ final class RunCommand implements Subcommand {
       description =
           "Replaces --round-trip for region 1 or 2: the milliseconds toward the stores and back, such as 1=30/50.")
   Map<Integer, String> oneWayDelays = new HashMap<>();
-
-  @Option(
-      names = "--local-reads",
-      description =
-          "Declare each remote region's round trip as its minimum. The stores ignore that.")
-  boolean hasLocalReads;
-
-  @Option(
-      names = "--declared-round-trip",
-      paramLabel = "MS",
-      description = "The minimum that the remote regions declare instead, even if it is false.")
-  @Nullable Integer declaredRoundTripMillis;
 
   @Option(
       names = "--observe-main",
@@ -156,12 +143,7 @@ final class RunCommand implements Subcommand {
               centralCount,
               cachesPerRegion,
               parseDelays(),
-              new LocalReadOptions(
-                  hasLocalReads,
-                  declaredRoundTripMillis == null
-                      ? null
-                      : Duration.ofMillis(declaredRoundTripMillis),
-                  observesMain),
+              observesMain,
               Duration.ofSeconds(warmUpSeconds),
               jobMode,
               hostCacheMebibytes == null ? null : (long) hostCacheMebibytes << 20,

@@ -60,8 +60,7 @@ final class FaultSchedule {
                 : Direction.BOTH,
             action == FaultAction.SLOW ? random.nextInt(20, 1000) : 0,
             0,
-            action == FaultAction.CHANGE_VOTERS ? drawVoterChange() : null,
-            null));
+            action == FaultAction.CHANGE_VOTERS ? drawVoterChange() : null));
   }
 
   private FaultTarget drawTarget(FaultAction action) {
@@ -85,7 +84,7 @@ final class FaultSchedule {
           case HOST -> random.nextInt(hostCount);
           case REGION -> random.nextInt(1, TraceEvent.REGION_COUNT);
           case REGION_CACHE -> random.nextInt(TraceEvent.REGION_COUNT);
-          case STORE_LEADER, STORE_FOLLOWER, CENTRAL_CACHE, STORES -> 0;
+          case STORE_LEADER, STORE_FOLLOWER, CENTRAL_CACHE -> 0;
         });
   }
 

@@ -16,9 +16,7 @@ public record FaultTarget(Kind kind, int index) {
     CENTRAL_CACHE,
     REGION_CACHE,
     REGION,
-    HOST,
-    /** Every store. Only for {@link TraceEvent.FaultAction#SWITCH_LOCAL_READS}. */
-    STORES;
+    HOST;
 
     public boolean isStore() {
       return this == STORE_LEADER || this == STORE_FOLLOWER;

@@ -125,8 +125,6 @@ public sealed interface TraceEvent {
    * @param delayMillis what {@link FaultAction#SLOW} adds
    * @param offsetMillis what {@link FaultAction#STEP_CLOCK} adds to the wall clock; may be negative
    * @param voterChange present exactly for {@link FaultAction#CHANGE_VOTERS}
-   * @param localReadSwitch present exactly for {@link FaultAction#SWITCH_LOCAL_READS}, which is not
-   *     undone
    */
   record Fault(
       long atMicros,
@@ -136,8 +134,7 @@ public sealed interface TraceEvent {
       Direction direction,
       long delayMillis,
       long offsetMillis,
-      @Nullable VoterChange voterChange,
-      @Nullable LocalReadSwitch localReadSwitch)
+      @Nullable VoterChange voterChange)
       implements TraceEvent {
     /** Returns the action with its parameters. */
     public String describeAction() {
@@ -146,9 +143,6 @@ public sealed interface TraceEvent {
         parameters = " " + delayMillis + " ms";
       } else if (action == FaultAction.STEP_CLOCK) {
         parameters = " " + offsetMillis + " ms";
-      } else if (localReadSwitch != null) {
-        parameters =
-            (localReadSwitch.isEnabled() ? " on by " : " off by ") + localReadSwitch.method();
       } else if (voterChange != null) {
         parameters =
             " %s +%d -%d %s"
@@ -182,8 +176,7 @@ public sealed interface TraceEvent {
     FAIL_WRITEBACK,
     CHANGE_VOTERS,
     FREEZE,
-    STEP_CLOCK,
-    SWITCH_LOCAL_READS;
+    STEP_CLOCK;
 
     public boolean affectsClock() {
       return this == FREEZE || this == STEP_CLOCK;

@@ -136,8 +136,7 @@ public final class TraceReader implements AutoCloseable {
         action == FaultAction.STEP_CLOCK
             ? (long) fields.getNumber("offset_ms", -MAX_CLOCK_STEP_MILLIS, MAX_CLOCK_STEP_MILLIS)
             : 0,
-        action == FaultAction.CHANGE_VOTERS ? parseVoterChange(fields) : null,
-        action == FaultAction.SWITCH_LOCAL_READS ? parseLocalReadSwitch(fields) : null);
+        action == FaultAction.CHANGE_VOTERS ? parseVoterChange(fields) : null);
   }
 
   private static FaultTarget parseTarget(FaultAction action, TraceFields fields) {
@@ -150,19 +149,7 @@ public final class TraceReader implements AutoCloseable {
     if (action == FaultAction.CHANGE_VOTERS && !target.kind().isStore()) {
       throw fields.reject("target", "store-leader or store-follower");
     }
-    if ((action == FaultAction.SWITCH_LOCAL_READS) != (target.kind() == FaultTarget.Kind.STORES)) {
-      throw fields.reject(
-          "target", "stores for the action switch-local-reads, and for no other action");
-    }
     return target;
-  }
-
-  private static LocalReadSwitch parseLocalReadSwitch(TraceFields fields) {
-    return new LocalReadSwitch(
-        fields.getBoolean("enabled"),
-        fields.has("method")
-            ? fields.getEnum("method", LocalReadSwitch.Method.class)
-            : LocalReadSwitch.Method.RESTART);
   }
 
   private static VoterChange parseVoterChange(TraceFields fields) {

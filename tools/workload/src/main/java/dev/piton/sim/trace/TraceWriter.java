@@ -39,11 +39,6 @@ public final class TraceWriter implements AutoCloseable {
         if (fault.action() == TraceEvent.FaultAction.STEP_CLOCK) {
           fields.put("offset_ms", fault.offsetMillis());
         }
-        LocalReadSwitch localReadSwitch = fault.localReadSwitch();
-        if (localReadSwitch != null) {
-          fields.put("enabled", localReadSwitch.isEnabled());
-          fields.put("method", localReadSwitch.method());
-        }
         VoterChange change = fault.voterChange();
         if (change != null) {
           fields.put("absence", change.absence());

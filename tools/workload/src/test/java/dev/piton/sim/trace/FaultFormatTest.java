@@ -20,8 +20,6 @@ class FaultFormatTest {
           """
           "action":"freeze","target":"region-cache:1" | freeze
           "action":"step-clock","target":"store-leader","offset_ms":-5000 | step-clock -5000 ms
-          "action":"switch-local-reads","target":"stores","enabled":true | switch-local-reads on by restart
-          "action":"switch-local-reads","target":"stores","enabled":false,"method":"reload" | switch-local-reads off by reload
           """)
   void readsAndWritesFault(String fields, String description) throws IOException {
     TraceEvent.Fault fault = parseFault(fields);
@@ -40,8 +38,6 @@ class FaultFormatTest {
           """
           "action":"wipe","target":"stores" | target=
           "action":"step-clock","target":"store-leader" | offset_ms is missing
-          "action":"switch-local-reads","target":"store-leader","enabled":true | target=
-          "action":"switch-local-reads","target":"stores","enabled":"yes" | enabled=
           """)
   void rejectsInvalidFault(String fields, String message) {
     assertThatThrownBy(() -> parseFault(fields)).hasMessageContaining(message);

@@ -12,10 +12,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
-class LocalReadSimulationTest {
+class ClockFaultSimulationTest {
   private static final String FAULTS =
       """
-      {"at_ms":500,"op":"fault","action":"switch-local-reads","target":"stores","enabled":true,"method":"reload"}
       {"at_ms":3000,"op":"fault","action":"freeze","target":"region-cache:1","duration_ms":500}
       {"at_ms":3000,"op":"fault","action":"step-clock","target":"region:2","offset_ms":-60000,"duration_ms":1000}
       """;
@@ -25,13 +24,12 @@ class LocalReadSimulationTest {
    */
   private static final String SUSPEND_FAULTS =
       """
-      {"at_ms":500,"op":"fault","action":"switch-local-reads","target":"stores","enabled":true,"method":"reload"}
       {"at_ms":3000,"op":"fault","action":"freeze","target":"region:1","duration_ms":1000}
       {"at_ms":5000,"op":"fault","action":"freeze","target":"region:0","duration_ms":1000}
       """;
 
   @Test
-  void declarationLeavesEveryReadConfirmedUnderClockFaults() throws IOException {
+  void everyReadIsCurrentUnderClockFaults() throws IOException {
     checkSimulation(FAULTS, "");
   }
 
@@ -60,14 +58,8 @@ class LocalReadSimulationTest {
                       + extraOptions)
               .parseJson();
 
-      assertThat(report.get("faults")).hasSize(3);
+      assertThat(report.get("faults")).hasSize(2);
       assertThat(report.get("warnings").toString()).doesNotContain("fault ");
-      assertThat(report.at("/local_reads/enabled").asBoolean()).isFalse();
-      assertThat(report.at("/local_reads/regions/0/local_count").asLong()).isZero();
-      assertThat(
-              report.at("/local_reads/regions/1/local_count").asLong()
-                  + report.at("/local_reads/regions/2/local_count").asLong())
-          .isZero();
       assertThat(report.at("/counts/observation").propertyNames())
           .contains("main", "rebase", "sequence", "status");
     }

@@ -9,20 +9,14 @@ import static dev.piton.sim.check.ScriptedHistory.findViolatedPromises;
 import static dev.piton.sim.check.ScriptedHistory.writeHistory;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.piton.sim.history.Counters;
 import dev.piton.sim.history.HistoryRecord;
 import dev.piton.sim.history.HistoryRecord.Observation;
 import dev.piton.sim.history.HistoryRecord.Observation.Source;
-import dev.piton.sim.history.HistoryRecord.Sample;
 import dev.piton.sim.history.Outcome;
-import dev.piton.sim.order.ClockAssumptions;
-import dev.piton.sim.report.Report;
-import dev.piton.sim.report.ReportBuilder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,7 +27,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * In each history, sequence 3 lands without an acknowledgement, so that only one response discloses
  * it.
  */
-class LocalReadCheckTest {
+class ObservationCheckTest {
   private static final HistoryRecord LAND =
       createUnlanded(20, 2, 3, Outcome.UNKNOWN, createAdd("a/x", 1));
   private static final HistoryRecord READ_OF_SEQUENCE_2 = createCat(100, "a/x", 2L, SECOND_TEXT);
@@ -71,39 +65,6 @@ class LocalReadCheckTest {
                 createUnlanded(50, 2, 9, Outcome.CONFLICT, createAdd("a/x", 5)),
                 READ_OF_SEQUENCE_2))
         .containsExactly(Promise.MONOTONIC_MAIN);
-  }
-
-  @Test
-  void reportsTheLocalShareOfEachRegionFromItsCachesOnly() throws IOException {
-    Path history =
-        writeHistory(
-            directory.resolve("history"),
-            2L,
-            createSample(10, "region-1", 1, 100, 50),
-            createSample(10, "region-2", 2, 0, 0),
-            createSample(10, "host-1", 1, 0, 0),
-            createSample(900, "region-1", 1, 190, 60),
-            createSample(900, "region-2", 2, 0, 7),
-            createSample(900, "host-1", 1, 0, 500));
-
-    assertThat(
-            ReportBuilder.buildReport(repository, List.of(history), ClockAssumptions.SINGLE_CLOCK)
-                .localReads())
-        .isEqualTo(
-            new Report.LocalReads(
-                true,
-                Map.of(
-                    "1", new Report.MainReads(90, 10, 0.9), "2", new Report.MainReads(0, 7, 0))));
-  }
-
-  private static Sample createSample(
-      long atMillis, String node, int region, double localCount, double upstreamCount) {
-    return new Sample(
-        atMillis * 1000,
-        node,
-        node.split("-", -1)[0],
-        region,
-        Map.of(Counters.LOCAL_MAIN_READS, localCount, Counters.UPSTREAM_MAIN_READS, upstreamCount));
   }
 
   private static Observation observeSequence(Source source, long startMillis, long sequence) {
