@@ -14,7 +14,8 @@ public final class TlsContexts {
 
   /**
    * Returns the context of a node's listener and of its connections to other nodes. New handshakes
-   * use a renewed key store within a second; open connections continue.
+   * use a renewed key store within a second; open connections continue until their certificate
+   * expires.
    */
   public static SSLContext createNodeContext(KeyFiles keys) {
     return createContext(
@@ -40,9 +41,18 @@ public final class TlsContexts {
       trust.init(KeyStores.readPemAsTrustStore(caCertificate, pem));
       SSLContext context = SSLContext.getInstance("TLSv1.3");
       context.init(keyManagers, trust.getTrustManagers(), null);
+      disableResumption(context);
       return context;
     } catch (GeneralSecurityException e) {
       throw new ConfigException(caCertificate, "cannot create a TLS context: " + e, e);
     }
+  }
+
+  /**
+   * A resumed session keeps the certificates of its first handshake, so a renewed node would go on
+   * presenting the expired one. The JDK issues no ticket whose lifetime exceeds RFC 8446's 7 days.
+   */
+  private static void disableResumption(SSLContext context) {
+    context.getServerSessionContext().setSessionTimeout(Integer.MAX_VALUE);
   }
 }

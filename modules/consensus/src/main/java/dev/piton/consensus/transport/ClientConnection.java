@@ -49,14 +49,14 @@ final class ClientConnection {
       channel.socket.connect(
           new InetSocketAddress(peer.host(), peer.port()), CONNECT_TIMEOUT_MILLIS);
       DataInputStream input = channel.start(tls.secureSocket(channel.socket, true));
-      Handshake handshake = Handshake.decode(FrameChannel.readFrame(input), nodeId);
+      Handshake handshake = Handshake.decode(channel.readFrame(input), nodeId);
       incarnations.mergeTable(handshake.incarnations());
       peerProcessId = handshake.processId();
       addressBook.mergeAddresses(handshake.senderId(), handshake.addresses());
       channel.socket.setSoTimeout(0);
       while (true) {
         lastReceivedNanos = System.nanoTime();
-        completeCall(FrameChannel.readFrame(input));
+        completeCall(channel.readFrame(input));
       }
     } catch (IOException | RuntimeException e) {
       close(new IOException("connection to " + peer + " failed: " + e, e));

@@ -7,6 +7,8 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.Socket;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import javax.net.ssl.SSLSocket;
@@ -30,12 +32,17 @@ final class FrameChannel implements AutoCloseable {
   final Socket socket;
   private final BlockingQueue<Frame> sendQueue = new LinkedBlockingQueue<>(MAX_QUEUED_FRAMES);
 
+  /** Set before any frame is read or written. */
+  private long peerExpiryMillis;
+
   FrameChannel(Socket socket) {
     this.socket = socket;
   }
 
   /** Starts writing queued frames to {@code tlsSocket}, and returns the stream to read from. */
   DataInputStream start(SSLSocket tlsSocket) throws IOException {
+    var certificate = (X509Certificate) tlsSocket.getSession().getPeerCertificates()[0];
+    peerExpiryMillis = certificate.getNotAfter().toInstant().toEpochMilli();
     var output =
         new DataOutputStream(new BufferedOutputStream(tlsSocket.getOutputStream(), BUFFER_BYTES));
     Thread.ofPlatform().daemon().name("raft-writer").start(() -> writeQueuedFrames(output));
@@ -52,7 +59,7 @@ final class FrameChannel implements AutoCloseable {
     sendQueue.removeIf(frame -> frame.callId() == callId);
   }
 
-  static Frame readFrame(DataInputStream input) throws IOException {
+  Frame readFrame(DataInputStream input) throws IOException {
     int sizeBytes = input.readInt();
     if (sizeBytes < 0 || sizeBytes > MAX_BODY_BYTES) {
       throw new IOException("frame sizeBytes=" + sizeBytes + " exceeds " + MAX_BODY_BYTES);
@@ -61,13 +68,23 @@ final class FrameChannel implements AutoCloseable {
     MessageType type = MessageType.fromCode(input.readUnsignedByte());
     byte[] body = new byte[sizeBytes];
     input.readFully(body);
+    checkPeerExpiry();
     return new Frame(callId, type, body);
+  }
+
+  /** Uses the local clock, as the handshake does. The next call opens a new connection. */
+  private void checkPeerExpiry() throws IOException {
+    if (System.currentTimeMillis() > peerExpiryMillis) {
+      throw new IOException(
+          "the peer's certificate expired at " + Instant.ofEpochMilli(peerExpiryMillis));
+    }
   }
 
   private void writeQueuedFrames(DataOutputStream output) {
     try {
       while (!socket.isClosed()) {
         Frame frame = sendQueue.take();
+        checkPeerExpiry();
         output.writeInt(frame.body().length);
         output.writeLong(frame.callId());
         output.writeByte(frame.type().code);

@@ -67,6 +67,8 @@ public final class MutualTls {
       trustManagers.init(loadStore(options.trustStore(), password));
       SSLContext context = SSLContext.getInstance("TLSv1.3");
       context.init(keyManagers.getKeyManagers(), trustManagers.getTrustManagers(), null);
+      // Issues no session tickets, since a resumed handshake checks no certificate.
+      context.getServerSessionContext().setSessionTimeout(Integer.MAX_VALUE);
       return context;
     } catch (GeneralSecurityException e) {
       throw new IOException("cannot use " + options + ": " + e.getMessage(), e);

@@ -87,7 +87,7 @@ public final class TransportServer implements AutoCloseable {
     channelsInHandshake.add(channel);
     try (channel) {
       DataInputStream input = channel.start(tls.secureSocket(channel.socket, false));
-      Handshake handshake = decodeHandshake(FrameChannel.readFrame(input));
+      Handshake handshake = decodeHandshake(channel.readFrame(input));
       incarnations.mergeTable(handshake.incarnations());
       addressBook.mergeAddresses(handshake.senderId(), handshake.addresses());
       channelsInHandshake.remove(channel);
@@ -101,7 +101,7 @@ public final class TransportServer implements AutoCloseable {
               .encode());
       channel.socket.setSoTimeout(IDLE_TIMEOUT_MILLIS);
       while (true) {
-        dispatchRequest(channel, FrameChannel.readFrame(input), handler, handshake);
+        dispatchRequest(channel, channel.readFrame(input), handler, handshake);
       }
     } catch (IOException | RuntimeException e) {
       LOG.debug("Raft connection from {} ended", channel.socket.getRemoteSocketAddress(), e);

@@ -130,6 +130,12 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
   }
 
   private void reportHealth(Request request, Response response, Callback callback) {
+    try {
+      service.authenticator().checkCertificate(request);
+    } catch (PitonException e) {
+      callback.failed(new Request.Handler.AbortException(e));
+      return;
+    }
     Health current = isDraining ? new Health(false, false, false) : health.get();
     service.authenticator().setNodeHeaders(request, response, ChronoUnit.MILLIS);
     service.authenticator().getHistoryGuard().setHistoryHeader(request, response);

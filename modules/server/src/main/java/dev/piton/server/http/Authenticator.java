@@ -80,7 +80,28 @@ public final class Authenticator {
     }
   }
 
+  /**
+   * Throws UNAVAILABLE and closes the connection once the certificate of its handshake may have
+   * expired. A renewed node then repeats its requests on a new connection.
+   */
+  void checkCertificate(Request request) {
+    X509Certificate certificate = findCertificate(request);
+    if (certificate == null) {
+      return;
+    }
+    Instant expiry = certificate.getNotAfter().toInstant();
+    if (timeBounds.get().latest().isAfter(expiry)) {
+      PitonException error =
+          PitonException.unavailable(
+              "the certificate of node=%s expired at %s"
+                  .formatted(NodeIdentity.of(certificate).name(), expiry));
+      request.getConnectionMetaData().getConnection().getEndPoint().close(error);
+      throw error;
+    }
+  }
+
   Caller identifyCaller(Request request) {
+    checkCertificate(request);
     String authorization = request.getHeaders().get(HttpHeader.AUTHORIZATION);
     if (authorization != null) {
       if (!authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {

@@ -265,22 +265,20 @@ public final class Exchange {
 
   /**
    * Like {@link #openResponse}, for a response without an end. Each flushed message verifies the
-   * caller's token again, so that the response fails once the token expires or its key is revoked.
+   * caller's token or certificate again, so that the response fails once that expires or is
+   * revoked.
    */
   public OutputStream openEndlessResponse(String contentType) {
     // Otherwise nginx holds events back until they fill its buffer.
     setHeader("X-Accel-Buffering", "no");
     OutputStream body = openResponse(contentType);
-    if (isFromNode()) {
-      return body;
-    }
     return new FilterOutputStream(body) {
       private boolean isVerified;
 
       @Override
       public void write(byte[] bytes, int offset, int length) throws IOException {
         if (!isVerified) {
-          authenticator.authenticate(request);
+          authenticator.identifyCaller(request);
           isVerified = true;
         }
         body.write(bytes, offset, length);
