@@ -431,6 +431,7 @@ One file for each bug: who found it, its cause, the fix, what that cost, and its
 - [G22. A stale spelling from 0.2.0 stops the mirror and its import](bug-g22-stale-spelling-stops-mirror.md)
 - [G23. After a restore, the import stops at a commit of carried lands](bug-g23-import-recreates-carried-changeset.md)
 - [G24. After a restore, the import stops at a land with a long message](bug-g24-import-rejects-exported-message.md)
+- [G25 to G28. The mirror's authors and trailers, and two ways to stop following Git](bug-g25-to-g28-mirror-and-import.md)
 - [O1. `restore` accepts a damaged backup](bug-o1-restore-of-damaged-backup.md)
 - [O2. A second restore reuses the epoch](bug-o2-reused-epoch.md)
 - [O3. `verify` calls an intact store damaged after a crash](bug-o3-verify-after-crash.md)

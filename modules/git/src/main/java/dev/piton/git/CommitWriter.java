@@ -32,16 +32,22 @@ import org.jspecify.annotations.Nullable;
 /** Writes the commits of an export, with their files. Not thread-safe. */
 final class CommitWriter {
   /**
-   * A commit with the tree and the description of a changeset.
+   * A commit with the tree of a changeset.
    *
+   * @param isNeutral whether Piton is the author and the committer, and not the changeset's
    * @param carriedFiles the files in which the parent commit may differ from its own changeset
    * @param files the changeset's files, or null if the parent commit has them
    */
   record Commit(
       Changesets.Header header,
+      boolean isNeutral,
       String message,
       List<FileChange> carriedFiles,
-      @Nullable FileList files) {}
+      @Nullable FileList files) {
+    Commit(Changesets.Header header, String message) {
+      this(header, false, message, List.of(), header.changeset().files());
+    }
+  }
 
   interface FileVisitor {
     void visitFile(FileChange file) throws IOException;
@@ -88,11 +94,12 @@ final class CommitWriter {
    */
   void writeCommit(Commit commit, int mark, @Nullable String parent) throws IOException {
     Description description = commit.header().changeset().description();
-    Map<String, String> extensions = description.extensions();
+    Map<String, String> extensions = commit.isNeutral() ? Map.of() : description.extensions();
+    String person = commit.isNeutral() ? "Piton" : description.author();
     String author =
         extensions.getOrDefault(
             GitIdentity.AUTHOR_EXTENSION,
-            new GitIdentity(description.author(), description.time()).formatHeader());
+            new GitIdentity(person, description.time()).formatHeader());
     String committer = extensions.getOrDefault(GitIdentity.COMMITTER_EXTENSION, author);
     stream.writeText("commit refs/heads/main\n" + (mark == 0 ? "" : "mark :" + mark + "\n"));
     stream.writeText(

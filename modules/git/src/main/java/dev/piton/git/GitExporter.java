@@ -187,25 +187,29 @@ public final class GitExporter {
             .toList();
     return files.isEmpty()
         ? null
-        : new Commit(
-            header, ChangesetTrailer.appendTrailer(readMessage(header), header.id()), files, null);
+        : new Commit(header, true, ChangesetTrailer.describeCarriedLands(header.id()), files, null);
   }
 
-  /** Returns every commit to which an export may have written {@code header}. */
+  /** Returns every commit to which an export of any release may have written {@code header}. */
   private List<Commit> listExportedCommits(Changesets.Header header) throws IOException {
     Changeset changeset = header.changeset();
     String message = readMessage(header);
+    String legacyMessage = ChangesetTrailer.appendLegacyTrailer(message, header.id());
     // Release 0.2.0 wrote carried lands into the commit of the next changeset.
     Commit previous = findCarriedLands(readHeader(requireNonNull(changeset.parent())));
+    List<FileChange> previousFiles = previous == null ? List.of() : previous.carriedFiles();
+    Commit carried = findCarriedLands(header);
     return Stream.of(
-            new Commit(header, message, List.of(), changeset.files()),
-            new Commit(
-                header,
-                ChangesetTrailer.appendTrailer(message, header.id()),
-                previous == null ? List.of() : previous.carriedFiles(),
-                changeset.files()),
-            findCarriedLands(header))
+            new Commit(header, message),
+            new Commit(header, ChangesetTrailer.appendTrailer(message, header.id())),
+            new Commit(header, false, legacyMessage, previousFiles, changeset.files()),
+            carried,
+            // Up to 0.6.0, carried lands had the description of the imported commit.
+            carried == null
+                ? null
+                : new Commit(header, false, legacyMessage, carried.carriedFiles(), null))
         .filter(Objects::nonNull)
+        .distinct()
         .toList();
   }
 
@@ -231,7 +235,7 @@ public final class GitExporter {
         Changeset changeset = header.changeset();
         String text = Retries.sendRequest(() -> messages.apply(changeset.description().message()));
         String message = hasTrailers ? ChangesetTrailer.appendTrailer(text, header.id()) : text;
-        writer.writeCommit(new Commit(header, message, List.of(), changeset.files()), 0, parent);
+        writer.writeCommit(new Commit(header, message), 0, parent);
         parent = null;
         sequence = changeset.getLandedSequence();
         listener.onExported(sequence, tipSequence);
@@ -302,8 +306,7 @@ public final class GitExporter {
     long sequence = start.sequence();
     while (sequence < tipSequence) {
       for (Changesets.Header header : readHeaders(sequence)) {
-        writer.visitFiles(
-            new Commit(header, "", List.of(), header.changeset().files()), collector::accept);
+        writer.visitFiles(new Commit(header, ""), collector::accept);
         sequence = header.changeset().getLandedSequence();
       }
     }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.eclipse.jgit.errors.RepositoryNotFoundException;
 import org.eclipse.jgit.lib.AnyObjectId;
 import org.eclipse.jgit.lib.Constants;
@@ -37,6 +38,9 @@ final class GitSource implements AutoCloseable {
   private final Grafts grafts;
   private final String replacementsDigest;
   private final Map<Thread, ObjectReader> readers = new ConcurrentHashMap<>();
+
+  /** The merges that {@link #listCommits} follows through another parent than the first. */
+  private final Map<ObjectId, ObjectId> followedParents = new ConcurrentHashMap<>();
 
   private final Map<String, byte[]> longNames = new ConcurrentHashMap<>();
 
@@ -97,10 +101,12 @@ final class GitSource implements AutoCloseable {
   }
 
   /**
-   * Returns the first-parent commits after {@code base} through {@code tip}, oldest first.
+   * Returns the first-parent commits after {@code base} through {@code tip}, oldest first. Where
+   * only another parent of a merge leads to {@code base}, as after {@code git pull --no-rebase},
+   * that one becomes its first.
    *
    * @param base null for the whole history
-   * @throws PitonException INVALID_REQUEST if {@code base} is not among the first-parent ancestors
+   * @throws PitonException INVALID_REQUEST if {@code base} is not an ancestor
    */
   List<ObjectId> listCommits(@Nullable ObjectId base, ObjectId tip)
       throws IOException, InterruptedException {
@@ -119,11 +125,45 @@ final class GitSource implements AutoCloseable {
       id = parents.isEmpty() ? null : parents.getFirst();
     }
     if (base != null && id == null) {
-      throw PitonException.invalidRequest(
-          "the last imported commit, %s, is not a first-parent ancestor of %s: %s"
-              .formatted(base.name(), tip.name(), describeRoot(commits.getLast())));
+      ObjectId root = commits.getLast();
+      if (!extendToAncestor(commits, base)) {
+        throw PitonException.invalidRequest(
+            "the last imported commit, %s, is not an ancestor of %s: %s"
+                .formatted(base.name(), tip.name(), describeRoot(root)));
+      }
     }
     return commits.reversed();
+  }
+
+  /**
+   * Continues a depth-first search whose stack is {@code path}. If it finds {@code ancestor}, each
+   * commit of {@code path} has the next as its first parent, and the last has {@code ancestor}.
+   */
+  private boolean extendToAncestor(List<ObjectId> path, ObjectId ancestor)
+      throws IOException, InterruptedException {
+    Set<ObjectId> visitedCommits = new HashSet<>(path);
+    while (!path.isEmpty()) {
+      if (Thread.interrupted()) {
+        throw new InterruptedException();
+      }
+      ObjectId commit = path.getLast();
+      List<ObjectId> parents = readParents(commit);
+      ObjectId next =
+          parents.stream().filter(id -> !visitedCommits.contains(id)).findFirst().orElse(null);
+      if (next == null) {
+        followedParents.remove(path.removeLast());
+        continue;
+      }
+      if (!next.equals(parents.getFirst())) {
+        followedParents.put(commit, next);
+      }
+      if (next.equals(ancestor)) {
+        return true;
+      }
+      visitedCommits.add(next);
+      path.add(next);
+    }
+    return false;
   }
 
   private String describeRoot(ObjectId root) throws IOException {
@@ -220,7 +260,11 @@ final class GitSource implements AutoCloseable {
 
   private List<ObjectId> getParents(ObjectId id, byte[] raw) {
     List<ObjectId> graftedParents = grafts.parents().get(id);
-    return graftedParents != null ? graftedParents : GitCommit.parseParents(raw);
+    List<ObjectId> parents = graftedParents != null ? graftedParents : GitCommit.parseParents(raw);
+    ObjectId followed = followedParents.get(id);
+    return followed == null
+        ? parents
+        : Stream.concat(Stream.of(followed), parents.stream()).distinct().toList();
   }
 
   private byte[] readRawCommit(ObjectId id) throws IOException {

@@ -62,23 +62,27 @@ record MirrorCommits(GitSource git, Repository repository) {
   }
 
   /**
-   * A commit of carried lands repeats its parent's message, and names the changeset of that parent.
-   * Importing the parent can create the same changeset again, so only after that does {@link
-   * #countRestoredCommits} know whether the lands were lost. The first commit always counts.
+   * A commit of carried lands names the changeset of its parent. Importing the parent can create
+   * the same changeset again, so only after that does {@link #countRestoredCommits} know whether
+   * the lands were lost. The first commit always counts.
    */
   int countCommitsBeforeCarriedLands(List<ObjectId> commits) throws IOException {
     for (int index = 1; index < commits.size(); index++) {
       ChangesetId source = git.readTrailer(commits.get(index));
-      if (source != null
-          && git.readCommit(commits.get(index))
-              .message()
-              .equals(
-                  ChangesetTrailer.appendTrailer(
-                      git.readCommit(commits.get(index - 1)).message(), source))) {
+      if (source != null && isCarriedLands(commits.get(index), commits.get(index - 1), source)) {
         return index;
       }
     }
     return commits.size();
+  }
+
+  /** Up to 0.6.0, such a commit repeated its parent's message. */
+  private boolean isCarriedLands(ObjectId commit, ObjectId parent, ChangesetId source)
+      throws IOException {
+    String message = git.readCommit(commit).message();
+    return message.equals(ChangesetTrailer.describeCarriedLands(source))
+        || message.equals(
+            ChangesetTrailer.appendLegacyTrailer(git.readCommit(parent).message(), source));
   }
 
   /** Such a commit has the position, the author, the time and the message of a land. */

@@ -191,7 +191,7 @@ class ImportExportTest extends GitFixture {
     git.runGit("update-ref", "refs/heads/main", "main^");
     git.addCommits(formatFile("a", "rewritten"));
 
-    assertThatThrownBy(this::importMain).hasMessageContaining("not a first-parent ancestor");
+    assertThatThrownBy(this::importMain).hasMessageContaining("not an ancestor");
     assertThat(repository.readMain().sequence()).isEqualTo(2);
   }
 

@@ -36,6 +36,35 @@ class MirrorParentTest extends GitFixture {
   }
 
   @Test
+  void creditsEarlierLandsToPiton() throws Exception {
+    importAfterLand();
+
+    updateMirror();
+
+    assertThat(git.readLog("%an,%ae,%cn,%ce,%s").getLast())
+        .isEqualTo("Piton,,Piton,,Add the changes that landed in Piton during the import");
+  }
+
+  @Test
+  void continuesEarlierLandsWithTheDescriptionOfTheImportedCommit() throws Exception {
+    String imported = importAfterLand();
+    updateMirror();
+    String commit =
+        "tree %s\nparent %s\n%s\n\nPiton-Changeset: %s\n"
+            .formatted(
+                git.runGit("rev-parse", "main^{tree}"),
+                imported,
+                git.runGit("cat-file", "commit", imported).split("\n", 3)[2],
+                repository.readMain().changeset());
+    git.runGit("update-ref", "refs/heads/main", git.writeObject("commit", commit));
+    repository.landFiles(writeText("c", "1"));
+
+    updateMirror();
+
+    assertThat(git.readLog("%H")).hasSize(4);
+  }
+
+  @Test
   void continuesACommitThatHasBothEarlierLandsAndItsOwnFiles() throws Exception {
     String imported = importAfterLand();
     repository.landFiles(writeText("c", "1"));

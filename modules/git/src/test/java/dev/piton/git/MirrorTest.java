@@ -104,6 +104,24 @@ class MirrorTest extends GitFixture {
   }
 
   @Test
+  void continuesACommitWhoseTrailerAnEarlierReleaseSeparated() throws Exception {
+    Change change =
+        Change.of(
+            repository.readMain().changeset(), "A <a>", "a\n\nBug:1", List.of(writeText("a", "1")));
+    repository.land(InMemoryRepository.ADMIN, new LandRequest.OfChange("key", change));
+    git.loadStream(exportAfter("0", null));
+    String legacyCommit =
+        git.writeObject(
+            "commit", git.runGit("cat-file", "commit", "main").replace("Bug:1", "Bug:1\n") + "\n");
+    git.runGit("update-ref", "refs/heads/main", legacyCommit);
+    repository.landFiles(writeText("a", "2"));
+
+    exportToMirror();
+
+    assertThat(git.readLog("%H")).hasSize(2).startsWith(legacyCommit);
+  }
+
+  @Test
   void readsNothingOfTheEarlierHistory() throws Exception {
     git.addCommits(
         IntStream.range(0, 1500)

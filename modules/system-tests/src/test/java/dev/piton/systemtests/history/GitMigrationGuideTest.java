@@ -45,6 +45,11 @@ class GitMigrationGuideTest {
     runScript("piton checkout old --rev git:" + firstCommit);
     assertThat(directory.resolve("old/a")).hasContent("1");
 
+    runScript("mv origin.git unreachable.git");
+    createScript(steps.get(1)).run().assertExitCode(128);
+    createScript(steps.get(2)).run().assertExitCode(128);
+    runScript("mv unreachable.git origin.git");
+
     runScript(steps.get(2));
     cluster.getApi().landFiles("First", Map.of("a", "3"));
     runScript(steps.get(2));
@@ -85,16 +90,17 @@ class GitMigrationGuideTest {
   }
 
   private String runScript(String script) {
-    return TestCommand.of("bash", "-ec", script)
+    return createScript("set -e\n" + script).runSuccessfully().getStdout().strip();
+  }
+
+  private TestCommand createScript(String script) {
+    return TestCommand.of("bash", "-c", script)
         .inDirectory(directory)
         .withVariables(cluster.getClientVariables())
         .withVariable(
             "PATH", Distribution.getExecutable().getParent() + ":" + System.getenv("PATH"))
         .withVariable("GIT_CONFIG_GLOBAL", "/dev/null")
-        .withVariable("GIT_URL", directory.resolve("origin.git"))
-        .runSuccessfully()
-        .getStdout()
-        .strip();
+        .withVariable("GIT_URL", directory.resolve("origin.git"));
   }
 
   private static List<String> readGuideSteps() throws IOException {
