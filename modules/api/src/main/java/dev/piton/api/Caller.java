@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 public record Caller(String subject, Scope scope, String token, @Nullable String draftKey) {
   private static final Pattern DRAFT_KEY = Pattern.compile("[!-~]{1,256}");
 
+  /** Has no token, so a client reads with its own, and a node with its certificate. */
+  public static final Caller SELF = new Caller("", Scope.READ, "");
+
   public Caller {
     if (draftKey != null && !DRAFT_KEY.matcher(draftKey).matches()) {
       throw PitonException.invalidRequest(

@@ -9,7 +9,7 @@ import dev.piton.model.StoredObject;
 import java.io.InputStream;
 import java.util.List;
 
-/** A repository that rejects every write, and has no draft index. */
+/** A repository that rejects every write, and has no draft index and no services. */
 public interface ReadOnlyRepository extends Repository {
   @Override
   default BlobRef putBlob(Caller caller, BlobId id, InputStream content) {
@@ -33,6 +33,11 @@ public interface ReadOnlyRepository extends Repository {
 
   @Override
   default DraftService getDrafts() {
+    throw createReadOnlyError();
+  }
+
+  @Override
+  default byte[] callService(Caller caller, ServiceCall call) {
     throw createReadOnlyError();
   }
 

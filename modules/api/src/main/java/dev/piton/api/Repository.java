@@ -100,4 +100,7 @@ public interface Repository extends ObjectSource {
 
   /** Returns the draft index, without a request. */
   DraftService getDrafts();
+
+  /** Carries a call of any {@link ServiceMethod}, and returns the encoded response. */
+  byte[] callService(Caller caller, ServiceCall call);
 }

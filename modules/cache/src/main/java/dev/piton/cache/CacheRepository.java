@@ -11,6 +11,8 @@ import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.api.MainRequest;
 import dev.piton.api.Repository;
+import dev.piton.api.ServiceCall;
+import dev.piton.api.ServiceRegistry;
 import dev.piton.api.Tip;
 import dev.piton.api.Want;
 import dev.piton.cache.blame.BlameTracker;
@@ -63,6 +65,7 @@ public abstract sealed class CacheRepository implements Repository, AutoCloseabl
   final MainReader mainReader;
   private final ObjectLoader loader;
   private final DraftService drafts;
+  private final ServiceRegistry services = new ServiceRegistry();
   private final ResultCache<Long, ChangesetId> changesetsBySequence;
   private final ResultCache<GitCommitId, ChangesetId> changesetsByGitCommit;
   private final ResultCache<BlobId, BlobRef> blobRefs;
@@ -228,6 +231,24 @@ public abstract sealed class CacheRepository implements Repository, AutoCloseabl
   @Override
   public DraftService getDrafts() {
     return drafts;
+  }
+
+  /** Returns the methods that this cache handles itself. It forwards all others. */
+  public ServiceRegistry getServices() {
+    return services;
+  }
+
+  @Override
+  public byte[] callService(Caller caller, ServiceCall call) {
+    return services.hasHandler(call)
+        ? services.handleCall(caller, call)
+        : forwardCall(caller, call);
+  }
+
+  private byte[] forwardCall(Caller caller, ServiceCall call) {
+    return call.kind() == ServiceCall.Kind.LOOKUP
+        ? upstream.runLookup(repository -> repository.callService(caller, call))
+        : upstream.beginRequest().callService(caller, call);
   }
 
   @Override

@@ -16,6 +16,7 @@ import dev.piton.api.LandResult;
 import dev.piton.api.MainRequest;
 import dev.piton.api.Repository;
 import dev.piton.api.RequestContext;
+import dev.piton.api.ServiceCall;
 import dev.piton.api.Tip;
 import dev.piton.api.TipBundle;
 import dev.piton.api.Want;
@@ -25,6 +26,7 @@ import dev.piton.client.protocol.FetchProtocol;
 import dev.piton.client.protocol.Headers;
 import dev.piton.client.protocol.Json;
 import dev.piton.client.protocol.Rpc;
+import dev.piton.client.protocol.ServiceRpcs;
 import dev.piton.client.routing.CallExecutor;
 import dev.piton.client.routing.FeedStream;
 import dev.piton.client.routing.ResumableStream;
@@ -272,17 +274,23 @@ public class HttpRepository implements Repository, FeedSource {
 
   /** Calls {@code rpc} with the token of {@code caller}, or if that is null, the client's own. */
   public <Q, A> A callRpc(Rpc<Q, A> rpc, @Nullable Caller caller, Q request) {
+    return rpc.responseCodec().decode(router.exchange(createCall(rpc, caller, request)));
+  }
+
+  @Override
+  public byte[] callService(Caller caller, ServiceCall call) {
+    ServiceRpcs.Response response;
     try {
-      return rpc.responseCodec().decode(router.exchange(createCall(rpc, caller, request)));
+      response =
+          callRpc(ServiceRpcs.getRpc(call.kind()), caller.token().isEmpty() ? null : caller, call);
     } catch (PitonException e) {
-      // An earlier release lacks the call. Its 404 must not pass for the absence of an object.
-      if (e.getCode() == ErrorCode.NOT_FOUND
-          && String.valueOf(e.getMessage()).startsWith("endpoint=")) {
+      if (e.getCode() == ErrorCode.NOT_FOUND) {
         throw PitonException.unavailable(
-            "nodes=" + router + " must be upgraded: " + e.getMessage(), e);
+            "nodes=" + router + " must be upgraded: they lack method=" + call.name(), e);
       }
       throw e;
     }
+    return response.getBodyOrThrow();
   }
 
   /** A node probes its upstream with every call, so it fails over without repeating writes. */

@@ -23,6 +23,7 @@ public final class Decoder {
   private final byte[] bytes;
   private final @Nullable LongConsumer memoryMeter;
   private int position;
+  private int limit;
 
   public Decoder(byte[] bytes) {
     this(bytes, null);
@@ -30,6 +31,7 @@ public final class Decoder {
 
   private Decoder(byte[] bytes, @Nullable LongConsumer memoryMeter) {
     this.bytes = bytes;
+    this.limit = bytes.length;
     this.memoryMeter = memoryMeter;
   }
 
@@ -70,7 +72,7 @@ public final class Decoder {
   }
 
   public boolean hasRemaining() {
-    return position < bytes.length;
+    return position < limit;
   }
 
   public int readByte() {
@@ -177,7 +179,7 @@ public final class Decoder {
   /** Throws TOO_LARGE before it reads an element, if there are more than {@code maxCount}. */
   public <T> List<T> readList(String parameter, int maxCount, Function<Decoder, T> reader) {
     int count = readInt();
-    check(count <= bytes.length - position, "a list's element count exceeds the remaining bytes");
+    check(count <= limit - position, "a list's element count exceeds the remaining bytes");
     Limits.checkLimit(parameter, count, maxCount);
     List<T> values = new ArrayList<>(Math.min(count, MAX_INITIAL_LIST_CAPACITY));
     for (int index = 0; index < count; index++) {
@@ -187,6 +189,21 @@ public final class Decoder {
     return values;
   }
 
+  /**
+   * Reads a value that can gain fields at its end. Fields that {@code reader} does not read are
+   * skipped, and within it {@link #hasRemaining} tells whether the writer knew the next one.
+   */
+  public <T> T readMessage(Function<Decoder, T> reader) {
+    int start = consumeBytes(readInt());
+    int outerLimit = limit;
+    limit = position;
+    position = start;
+    T value = reader.apply(this);
+    position = limit;
+    limit = outerLimit;
+    return value;
+  }
+
   private void meterBytes(long sizeBytes) {
     if (memoryMeter != null) {
       memoryMeter.accept(sizeBytes);
@@ -194,7 +211,7 @@ public final class Decoder {
   }
 
   private int consumeBytes(int byteCount) {
-    check(byteCount <= bytes.length - position, "the encoding is truncated");
+    check(byteCount <= limit - position, "the encoding is truncated");
     position += byteCount;
     return position - byteCount;
   }

@@ -123,6 +123,11 @@ public final class Encoder {
     return this;
   }
 
+  /** Writes the length of {@code value}'s fields, then those fields. */
+  public <T> Encoder writeMessage(T value, BiConsumer<T, Encoder> writer) {
+    return writeBytes(encodeAll(fields -> writer.accept(value, fields)));
+  }
+
   public int getSizeBytes() {
     return sizeBytes;
   }

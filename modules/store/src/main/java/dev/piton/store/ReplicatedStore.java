@@ -13,6 +13,8 @@ import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.api.MainRequest;
 import dev.piton.api.Repository;
+import dev.piton.api.ServiceCall;
+import dev.piton.api.ServiceRegistry;
 import dev.piton.api.Tip;
 import dev.piton.api.TipBundle;
 import dev.piton.api.Want;
@@ -68,6 +70,7 @@ final class ReplicatedStore implements Store {
   private final Admission admission;
   private final Uploader uploader;
   private final StoreDrafts drafts;
+  private final StoreServices services;
   private final ReplicaLander lander;
   private final ReadOnlyReplica replica;
   private final Thread historyIdThread;
@@ -110,6 +113,7 @@ final class ReplicatedStore implements Store {
     blameFollower = new BlameFollower(storage, machine.getTips(), replica.getBlameService());
     uploadCollector = new UploadCollector(storage, machine, logClient, admission);
     draftRepair = new StaleDraftRepair(storage, logClient);
+    services = new StoreServices(router);
     historyIdThread = Thread.ofVirtual().name("piton-history-id").start(this::awaitHistoryId);
   }
 
@@ -291,6 +295,17 @@ final class ReplicatedStore implements Store {
   @Override
   public DraftService getDrafts() {
     return drafts;
+  }
+
+  @Override
+  public ServiceRegistry getServices() {
+    return services.getRegistry();
+  }
+
+  @Override
+  public byte[] callService(Caller caller, ServiceCall call) {
+    checkNotDiverged();
+    return services.callService(caller, call);
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.piton.store;
 import dev.piton.api.FeedSource;
 import dev.piton.api.HistoryId;
 import dev.piton.api.Repository;
+import dev.piton.api.ServiceRegistry;
 import dev.piton.api.Tip;
 import dev.piton.consensus.ReplicatedLog;
 import dev.piton.consensus.ReplicatedLogOptions;
@@ -77,6 +78,9 @@ public interface Store extends Repository, FeedSource, AutoCloseable {
   boolean isHistoryIdPending();
 
   StoreStatus getStatus();
+
+  /** Returns the handlers of this store's services, to which a capability adds its own. */
+  ServiceRegistry getServices();
 
   /** Returns the age of the oldest database read in progress. It never blocks. */
   Duration getReadStallTime();

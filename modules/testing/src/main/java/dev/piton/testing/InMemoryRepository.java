@@ -19,6 +19,8 @@ import dev.piton.api.LandResult;
 import dev.piton.api.MainRequest;
 import dev.piton.api.Repository;
 import dev.piton.api.Scope;
+import dev.piton.api.ServiceCall;
+import dev.piton.api.ServiceRegistry;
 import dev.piton.api.StoredDraftKeys;
 import dev.piton.api.Tip;
 import dev.piton.api.TipBundle;
@@ -83,6 +85,7 @@ public class InMemoryRepository implements Repository, FeedSource {
   private final List<Tip> tips = new ArrayList<>(List.of(Tip.GENESIS));
   private final Map<List<String>, KeyedLand> landsByKey = new HashMap<>();
   private final InMemoryDrafts drafts = new InMemoryDrafts(this, this::storeDraft);
+  private final ServiceRegistry services = new ServiceRegistry();
   private final AtomicLong fetchCount = new AtomicLong();
 
   public InMemoryRepository() {
@@ -306,6 +309,16 @@ public class InMemoryRepository implements Repository, FeedSource {
   @Override
   public DraftService getDrafts() {
     return drafts;
+  }
+
+  /** Returns the registry, to which a test adds the handlers that it needs. */
+  public ServiceRegistry getServices() {
+    return services;
+  }
+
+  @Override
+  public byte[] callService(Caller caller, ServiceCall call) {
+    return services.handleCall(caller, call);
   }
 
   private ChangesetId storeDraft(Caller caller, Change change) {

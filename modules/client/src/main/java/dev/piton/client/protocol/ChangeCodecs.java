@@ -6,6 +6,7 @@ import dev.piton.api.ImportedCommit;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.model.BlobId;
+import dev.piton.model.Codec;
 import dev.piton.model.CorruptDataException;
 import dev.piton.model.Decoder;
 import dev.piton.model.Encoder;

@@ -7,6 +7,7 @@ import dev.piton.api.DraftQuery;
 import dev.piton.api.DraftState;
 import dev.piton.api.DraftStatus;
 import dev.piton.model.ChangesetId;
+import dev.piton.model.Codec;
 import dev.piton.model.CorruptDataException;
 import dev.piton.model.Decoder;
 import dev.piton.model.Encoder;

@@ -2,6 +2,7 @@ package dev.piton.client.protocol;
 
 import dev.piton.api.FeedEvent;
 import dev.piton.api.FeedSource;
+import dev.piton.model.Codec;
 import dev.piton.model.Limits;
 import java.io.IOException;
 import java.io.InputStream;

@@ -3,6 +3,7 @@ package dev.piton.client.protocol;
 import dev.piton.api.Repository;
 import dev.piton.api.RequestContext;
 import dev.piton.api.Want;
+import dev.piton.model.Codec;
 import dev.piton.model.CorruptDataException;
 import dev.piton.model.Digest;
 import dev.piton.model.ObjectId;

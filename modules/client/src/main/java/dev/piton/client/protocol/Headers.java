@@ -24,7 +24,7 @@ public final class Headers {
 
   public static final String BINARY_TYPE = "application/octet-stream";
 
-  /** The type of an RPC whose sender decodes a replayed land, which release 0.1.0 does not. */
+  /** The type of an RPC. Without its parameter, a 0.6.0 store does not mark a replayed land. */
   public static final String RPC_TYPE = BINARY_TYPE + ";version=2";
 
   public static final String JSON_TYPE = "application/json";

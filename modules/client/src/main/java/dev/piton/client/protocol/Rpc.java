@@ -20,6 +20,7 @@ import dev.piton.api.TipBundle;
 import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
 import dev.piton.model.ChangesetId;
+import dev.piton.model.Codec;
 import dev.piton.model.Decoder;
 import dev.piton.model.GitCommitId;
 import dev.piton.model.RepositoryPath;

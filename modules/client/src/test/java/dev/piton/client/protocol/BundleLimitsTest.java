@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piton.api.MainRequest;
+import dev.piton.model.Codec;
 import dev.piton.model.RepositoryPath;
 import java.util.Collections;
 import java.util.List;

@@ -24,6 +24,7 @@ import dev.piton.api.Want;
 import dev.piton.api.query.ConflictException;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
+import dev.piton.model.Codec;
 import dev.piton.model.Decoder;
 import dev.piton.model.FileChange;
 import dev.piton.model.FileList;

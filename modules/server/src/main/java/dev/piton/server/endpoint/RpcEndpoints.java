@@ -5,13 +5,12 @@ import dev.piton.api.FeedSource;
 import dev.piton.api.LandResult;
 import dev.piton.api.Repository;
 import dev.piton.api.RequestContext;
-import dev.piton.api.TipBundle;
 import dev.piton.api.Want;
 import dev.piton.client.protocol.FeedProtocol;
 import dev.piton.client.protocol.FetchProtocol;
 import dev.piton.client.protocol.Headers;
 import dev.piton.client.protocol.Rpc;
-import dev.piton.model.PitonException;
+import dev.piton.client.protocol.ServiceRpcs;
 import dev.piton.server.admission.RequestClass;
 import dev.piton.server.http.Exchange;
 import dev.piton.server.http.Route;
@@ -41,6 +40,7 @@ public final class RpcEndpoints {
     routes.add(createReadRoute(FetchProtocol.PATH, RequestClass.BULK, this::serveFetch));
     routes.add(createReadRoute(FeedProtocol.PATH, RequestClass.STREAM, this::serveFeed));
     Rpc.ALL.forEach(rpc -> routes.add(createRoute(rpc)));
+    ServiceRpcs.ALL.forEach(rpc -> routes.add(createRoute(rpc)));
     return routes;
   }
 
@@ -72,10 +72,8 @@ public final class RpcEndpoints {
         exchange.computeWithMemory(() -> {
           Q request = rpc.requestCodec().decodeRequest(body);
           byte[] response =
-              encodeResponse(
-                  exchange,
-                  rpc,
-                  rpc.handler().handleRequest(repository, exchange.getCaller(), request));
+              rpc.responseCodec()
+                  .encode(rpc.handler().handleRequest(repository, exchange.getCaller(), request));
           exchange.holdMemory(response.length);
           return response;
         }));
@@ -88,7 +86,7 @@ public final class RpcEndpoints {
     if (response instanceof LandResult.Landed landed) {
       exchange.setOutcome(WriteEndpoints.describeLand(landed));
     }
-    exchange.sendBytes(Headers.BINARY_TYPE, encodeResponse(exchange, rpc, response));
+    exchange.sendBytes(Headers.BINARY_TYPE, rpc.responseCodec().encode(response));
   }
 
   /** The charge for the body later covers the encoding that is sent upstream. */
@@ -97,30 +95,6 @@ public final class RpcEndpoints {
     RequestContext context = RequestContext.getCurrent();
     context.addParsedBytes(body.length);
     return rpc.requestCodec().decodeRequest(body, context::addParsedBytes);
-  }
-
-  /** For a sender of release 0.1.0, omits the fields that it cannot decode. */
-  @SuppressWarnings("unchecked") // Each replacement has the class of the response.
-  private static <A> byte[] encodeResponse(Exchange exchange, Rpc<?, A> rpc, A response) {
-    if (Headers.RPC_TYPE.equals(exchange.findHeader("Content-Type"))) {
-      return rpc.responseCodec().encode(response);
-    }
-    Object compatible =
-        switch (response) {
-          case LandResult.Landed landed ->
-              new LandResult.Landed(landed.changeset(), landed.sequence());
-          case TipBundle bundle when bundle.schedule() != null -> {
-            // A client needs only the tip, but a cache without the schedule could expose a pending
-            // one.
-            if (exchange.isFromNode()) {
-              throw PitonException.unavailable(
-                  "local reads are enabled, which a node of release 0.1.0 does not support: upgrade the node");
-            }
-            yield new TipBundle(bundle.tip(), bundle.objects());
-          }
-          default -> response;
-        };
-    return rpc.responseCodec().encode((A) compatible);
   }
 
   private void serveFetch(Exchange exchange) throws IOException {

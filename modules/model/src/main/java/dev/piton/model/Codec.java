@@ -1,10 +1,5 @@
-package dev.piton.client.protocol;
+package dev.piton.model;
 
-import dev.piton.model.CorruptDataException;
-import dev.piton.model.Decoder;
-import dev.piton.model.Encoder;
-import dev.piton.model.ErrorCode;
-import dev.piton.model.PitonException;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -17,6 +12,16 @@ public record Codec<T>(BiConsumer<T, Encoder> writer, Function<Decoder, T> reade
 
   /** For a request or a response with no content. */
   public static final Codec<Boolean> NONE = new Codec<>((_, _) -> {}, _ -> true);
+
+  public static final Codec<Long> VARINT =
+      new Codec<>((value, encoder) -> encoder.writeVarint(value), Decoder::readVarint);
+
+  /** Returns the form that can gain fields; see {@link Decoder#readMessage}. */
+  public Codec<T> toMessageCodec() {
+    return new Codec<>(
+        (value, encoder) -> encoder.writeMessage(value, writer),
+        decoder -> decoder.readMessage(reader));
+  }
 
   public Codec<List<T>> toListCodec() {
     return new Codec<>(

@@ -1,0 +1,36 @@
+package dev.piton.store;
+
+import dev.piton.api.Caller;
+import dev.piton.api.Deadline;
+import dev.piton.api.ServiceCall;
+import dev.piton.api.ServiceRegistry;
+import dev.piton.store.replication.LeaderRouter;
+import dev.piton.store.replication.LogClient;
+
+/**
+ * Runs the calls of every service. A read runs on this replica, and its handler takes a read index
+ * where it needs one. A write runs on the leader, and is repeated during an election. Thread-safe.
+ */
+final class StoreServices {
+  private final ServiceRegistry registry = new ServiceRegistry();
+  private final LeaderRouter router;
+
+  StoreServices(LeaderRouter router) {
+    this.router = router;
+  }
+
+  ServiceRegistry getRegistry() {
+    return registry;
+  }
+
+  byte[] callService(Caller caller, ServiceCall call) {
+    if (call.kind() != ServiceCall.Kind.WRITE) {
+      return registry.handleCall(caller, call);
+    }
+    caller.checkCanWrite();
+    return router.routeRepeatable(
+        () -> registry.handleCall(caller, call),
+        leader -> leader.callService(caller, call),
+        Deadline.after(LogClient.COMMIT_TIMEOUT));
+  }
+}
