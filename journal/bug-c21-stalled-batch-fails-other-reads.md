@@ -16,7 +16,11 @@
 **Cost.** When an upstream turns silent for 2 s, each distinct request goes upstream, where overlapping ones shared a load before. Such a request has lost 2 s of its deadline if the upstream was only slow.
 After a slow response, a read stays with a stalled batch for longer, until another load succeeds. A servable read can wait 2 s for each such batch.
 
-**Test.** `OutageTest.readDoesNotWaitForTheBatchOfAnUnservableOne` and `readStaysWithTheBatchOfAnUpstreamThatIsKnownToBeSlow`.
+**Short timeouts.** A read whose timeout ended before the batch counted as stalled still failed. Leaving at half of the remaining time fixed that, and was reverted: without any outage, a read with
+a timeout of 2 s then left healthy batches of 0.85 s, and failed. Nothing tells a stalled batch from a slow one, so the read now waits for both: at half of its remaining time a `HedgedLoad` requests its own
+part on another thread, and the first copy wins. A hedge runs outside the request's slot, so a cache runs at most 16. Hedging in place of leaving after 2 s was rejected for that reason: 5,000 idle misses
+would each hold a buffer when the upstream returns.
 
-**Still open.** A read whose timeout ends before the batch counts as stalled still fails. Leaving at half of the remaining time fixed that, and was reverted: without any outage, a read with
-a timeout of 2 s then left healthy batches of 0.85 s, and failed. A fix must wait for the joined load and its own at once. `known-bugs/known_core/short_read_fails_behind_unservable_one.py` shows it.
+**The same kind.** A batch that failed within 2 s passed its 503 to every read that had joined it. Only equal requests share a failure now.
+
+**Tests.** `StalledBatchTest`, and `OutageTest.readStaysWithTheBatchOfAnUpstreamThatIsKnownToBeSlow`.

@@ -74,39 +74,6 @@ class OutageTest {
         }
       };
 
-  /** The upstream buffers its response, so the host receives no object of the stalled batch. */
-  @Test
-  void readDoesNotWaitForTheBatchOfAnUnservableOne() {
-    CountDownLatch stallStart = new CountDownLatch(1);
-    CountDownLatch outageEnd = new CountDownLatch(1);
-    InMemoryRepository region =
-        new InMemoryRepository() {
-          @Override
-          public void fetch(List<Want> wants, Consumer<StoredObject> sink) {
-            if (stallStart.getCount() > 0) {
-              stallStart.countDown();
-              CacheFixtures.awaitLatch(outageEnd);
-            }
-            super.fetch(wants, sink);
-          }
-        };
-    Tip tip =
-        region.landFiles(
-            FileEdit.writeText("a/unservable", "1"), FileEdit.writeText("b/servable", "2"));
-    try (HostCache host = CacheFixtures.openHost(region);
-        ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      Future<?> unservable = executor.submit(() -> fetchIds(host, createWalk(tip, "a/unservable")));
-      CacheFixtures.awaitLatch(stallStart);
-      Want.Walk walk = createWalk(tip, "b/servable");
-      try {
-        assertThat(fetchIds(host, walk)).isEqualTo(fetchIds(region, walk));
-        assertThat(unservable).isNotDone();
-      } finally {
-        outageEnd.countDown();
-      }
-    }
-  }
-
   @Test
   void readStaysWithTheBatchOfAnUpstreamThatIsKnownToBeSlow() throws Exception {
     Queue<Duration> delays =

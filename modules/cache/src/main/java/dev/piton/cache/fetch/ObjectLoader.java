@@ -21,7 +21,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * Loads a batch of misses in one upstream request, with single flight per object across overlapping
  * batches. A request first runs its own load and only then waits for others, so loads cannot wait
  * for each other. A batch stalls as a whole if the upstream cannot serve one part, so those who
- * need another part then leave it, and share a load only with equal requests. Thread-safe.
+ * need another part then leave it, and share a load only with equal requests. One whose deadline
+ * comes first starts a {@link HedgedLoad}. Thread-safe.
  */
 public final class ObjectLoader {
   /** An absent object, and the wants whose response starts with it. */
@@ -108,7 +110,11 @@ public final class ObjectLoader {
   /** A request with more misses holds too much to wait without its slot. */
   private static final int MAX_IDLE_MISS_COUNT = 32;
 
+  /** A hedge runs outside its request's slot, so this bounds the memory of all. */
+  private static final int MAX_HEDGE_COUNT = 16;
+
   public final LongAdder missCount = new LongAdder();
+  private final Semaphore hedgePermits = new Semaphore(MAX_HEDGE_COUNT);
   private final Upstream upstream;
   private final ObjectCache objects;
   private final Map<LoadKey, Load> loads = new ConcurrentHashMap<>();
@@ -160,18 +166,14 @@ public final class ObjectLoader {
    * Cancels the {@code owned} loads if {@code output} blocks, so that another request claims them.
    */
   private void runOutput(Runnable output, Map<ObjectId, Load> owned) {
-    CompletableFuture<Boolean> isBlocked = new CompletableFuture<>();
-    var _ =
-        isBlocked
-            .completeOnTimeout(true, MAX_OUTPUT_TIME.toNanos(), TimeUnit.NANOSECONDS)
-            .thenAccept(hasTimedOut -> {
-              if (hasTimedOut) {
+    CompletableFuture<Boolean> isBlocked =
+        SharedLoads.startTimer(
+            MAX_OUTPUT_TIME,
+            () ->
                 owned.forEach((id, load) -> {
                   removeLoad(id, load);
                   load.cancel(false);
-                });
-              }
-            });
+                }));
     try {
       output.run();
     } catch (RuntimeException e) {
@@ -235,31 +237,69 @@ public final class ObjectLoader {
         load.complete(fetchBuffer.findObject(id));
       });
     }
+    if (!joined.isEmpty()) {
+      joinLoads(misses, joined, batch, fetchBuffer, listener);
+    }
+  }
+
+  private void joinLoads(
+      List<Miss> misses,
+      Map<ObjectId, Load> joined,
+      Batch batch,
+      FetchBuffer fetchBuffer,
+      ProgressListener listener) {
     List<Miss> unresolved = new ArrayList<>();
     List<Miss> stalled = new ArrayList<>();
-    for (Miss miss : misses) {
-      Load load = joined.get(miss.id());
-      if (load != null && (!fetchBuffer.isFull() || miss.equals(misses.getFirst()))) {
+    try (HedgedLoad hedge = new HedgedLoad(hedgePermits, () -> loadHedge(misses, joined, batch))) {
+      for (Miss miss : misses) {
+        Load load = joined.get(miss.id());
+        if (load == null || (fetchBuffer.isFull() && !miss.equals(misses.getFirst()))) {
+          continue;
+        }
         Deadline deadline = RequestContext.getCurrent().getDeadline();
-        boolean mayLeave = batch.group == ANY_REQUEST && load.batch.missesHash != batch.missesHash;
+        boolean mayLeave = mayLeave(load, batch);
         CachedObject loaded =
             SharedLoads.joinLoad(
-                load,
+                mayLeave ? hedge.raceLoad(miss.id(), load) : load,
                 deadline,
                 "an upstream fetch",
                 isIdle(misses, fetchBuffer),
-                () -> mayLeave ? load.batch.stallTime : deadline);
+                () -> mayLeave && !hedge.isRunning() ? load.batch.stallTime : deadline);
         if (!fetchBuffer.addIfPresent(loaded) && !load.isCancelled()) {
-          (mayLeave && load.batch.stallTime.isExpired() ? stalled : unresolved).add(miss);
+          boolean isStalled = !load.isDone() || load.isCompletedExceptionally();
+          (mayLeave && isStalled ? stalled : unresolved).add(miss);
         }
+        listener.recordProgress(Map.of());
       }
-      listener.recordProgress(Map.of());
     }
     fetchMisses(unresolved, fetchBuffer, Map.of(), listener);
-    if (!stalled.isEmpty()) {
-      int stalledHash = computeHash(stalled);
-      shareLoads(stalled, new Batch(stalledHash, stalledHash | 1), fetchBuffer, listener);
+    loadApart(stalled, fetchBuffer, listener);
+  }
+
+  /** Returns whether {@code load} may stall or fail for a miss that {@code batch} does not have. */
+  private static boolean mayLeave(Load load, Batch batch) {
+    return batch.group == ANY_REQUEST && load.batch.missesHash != batch.missesHash;
+  }
+
+  /** Loads {@code misses} in a batch that only equal requests join. */
+  private void loadApart(List<Miss> misses, FetchBuffer fetchBuffer, ProgressListener listener) {
+    if (!misses.isEmpty()) {
+      int missesHash = computeHash(misses);
+      shareLoads(misses, new Batch(missesHash, missesHash | 1), fetchBuffer, listener);
     }
+  }
+
+  private FetchBuffer loadHedge(List<Miss> misses, Map<ObjectId, Load> joined, Batch batch) {
+    List<Miss> pending =
+        misses.stream()
+            .filter(miss -> {
+              Load load = joined.get(miss.id());
+              return load != null && !load.isDone() && mayLeave(load, batch);
+            })
+            .toList();
+    FetchBuffer fetchBuffer = new FetchBuffer(new AtomicLong());
+    loadApart(pending, fetchBuffer, _ -> {});
+    return fetchBuffer;
   }
 
   private void fetchMisses(

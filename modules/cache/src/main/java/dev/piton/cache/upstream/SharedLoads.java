@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -101,6 +102,23 @@ public final class SharedLoads {
     } else if (failure instanceof PitonException) {
       load.completeExceptionally(failure);
     }
+  }
+
+  /**
+   * Runs {@code action}, which must not block, after {@code delay} unless the result is completed
+   * first.
+   */
+  public static CompletableFuture<Boolean> startTimer(Duration delay, Runnable action) {
+    CompletableFuture<Boolean> timer = new CompletableFuture<>();
+    var _ =
+        timer
+            .completeOnTimeout(true, delay.toNanos(), TimeUnit.NANOSECONDS)
+            .thenAccept(hasExpired -> {
+              if (hasExpired) {
+                action.run();
+              }
+            });
+    return timer;
   }
 
   private static boolean isCallerEnding() {
