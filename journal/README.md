@@ -94,6 +94,8 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 - [Reading from the host's socket on the calling thread](host-socket.md)
 - [What a workspace records](workspace-state.md)
 - [A checkout into an existing workspace](workspace-reuse.md)
+- [A commit deletes only what the user deleted](missing-files.md)
+- [The user's Git configuration](git-settings.md)
 - [Ways around creating a job's files](file-creation.md)
 - [Warming up a host before it is ready](host-warm-up.md)
 - [Who may share a daemon](daemon-isolation.md)

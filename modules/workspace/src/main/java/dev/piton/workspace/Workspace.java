@@ -14,9 +14,13 @@ import dev.piton.workspace.files.Directories;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.SystemCallException;
 import dev.piton.workspace.files.SystemCalls;
+import dev.piton.workspace.gitconfig.GitSettings;
+import dev.piton.workspace.scan.GitConversions;
 import dev.piton.workspace.scan.LocalChange;
 import dev.piton.workspace.scan.LocalFiles;
 import dev.piton.workspace.scan.LocalRenames;
+import dev.piton.workspace.scan.MaskedPaths;
+import dev.piton.workspace.scan.MissingFiles;
 import dev.piton.workspace.scan.MovedMarks;
 import dev.piton.workspace.scan.ScanResult;
 import dev.piton.workspace.scan.WorkspaceScanner;
@@ -41,9 +45,11 @@ import dev.piton.workspace.update.UpdateResult;
 import dev.piton.workspace.update.Updater;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
@@ -82,6 +88,15 @@ public final class Workspace implements AutoCloseable {
    * repository} is called only when an operation needs the server.
    */
   public static Workspace open(Path directory, Supplier<Repository> repository, SystemCalls calls) {
+    return open(directory, repository, calls, Map.of());
+  }
+
+  /** As above. {@code environment} is the caller's, and locates the user's Git configuration. */
+  public static Workspace open(
+      Path directory,
+      Supplier<Repository> repository,
+      SystemCalls calls,
+      Map<String, String> environment) {
     Path root = findRoot(directory);
     if (root != null && Layout.isDisplacedRoot(root)) {
       throw new WorkspaceException(
@@ -100,6 +115,7 @@ public final class Workspace implements AutoCloseable {
       }
       try {
         locked.setWorkingDirectory(requireNonNull(root), directory);
+        locked.setGitSettings(new GitSettings(root, environment));
         RootExchange.finishInterrupted(locked, requireNonNull(parent));
         Workspace workspace = new Workspace(locked, repository);
         workspace.verifyAfterReboot();
@@ -211,6 +227,9 @@ public final class Workspace implements AutoCloseable {
       PathMarks.UNTRACKED_CONFLICTS.removePaths(locked, path -> !files.hasFile(path));
       PathMarks.FORCED.removePaths(locked, path -> !files.hasFile(path));
       ExposedEntry.writeEntries(locked, scan.exposedEntries());
+      Set<RepositoryPath> changedPaths = new HashSet<>();
+      scan.changes().forEach(change -> changedPaths.add(change.path()));
+      removeReviewMarks(path -> !changedPaths.contains(path));
     } catch (SystemCallException _) {
       // On a read-only or full file system, the next scan derives the same marks again.
     }
@@ -306,9 +325,47 @@ public final class Workspace implements AutoCloseable {
 
   /** Returns the status at or below {@code paths}. A rename needs both of its paths there. */
   public WorkspaceStatus getStatusOf(List<RepositoryPath> paths) {
-    ScanResult scan = refreshMarks(_ -> false).selectPaths(paths);
+    ScanResult wholeScan = refreshMarks(_ -> false);
+    try (LocalFiles files = openLocalFiles();
+        MissingFiles missingFiles = new MissingFiles(locked, state, repository)) {
+      Map<RepositoryPath, MaskedPaths.Mask> masks =
+          MaskedPaths.findMasks(files, wholeScan.changes());
+      for (RepositoryPath path : PathMarks.CONFIRMED.readPaths(locked)) {
+        masks.computeIfPresent(path, (_, mask) -> mask.isSpecial() ? mask : null);
+      }
+      Set<RepositoryPath> missingAttributeFiles = new HashSet<>();
+      List<LocalChange> changes = new ArrayList<>();
+      for (LocalChange change : wholeScan.changes()) {
+        boolean isMasked = masks.containsKey(change.path());
+        if ((isMasked || change.mode() == null) && GitConversions.isAttributeFile(change.path())) {
+          missingAttributeFiles.add(change.path());
+        }
+        if (!isMasked) {
+          changes.add(change);
+        }
+      }
+      ScanResult scan = wholeScan.withChanges(changes).selectPaths(paths);
+      Map<RepositoryPath, LocalChange> renameSources =
+          LocalRenames.detectRenames(scan.changes(), files, repository);
+      Map<RepositoryPath, RepositoryPath> moves =
+          missingFiles.findMoves(wholeScan, scan.changes(), renameSources);
+      lastStatus =
+          new WorkspaceStatus(
+                  scan,
+                  renameSources,
+                  listUnresolvedPaths(scan, moves.keySet()),
+                  moves,
+                  masks,
+                  missingAttributeFiles)
+              .inheritModes(locked.getExecutableBit());
+      return lastStatus;
+    }
+  }
+
+  private List<RepositoryPath> listUnresolvedPaths(
+      ScanResult scan, Set<RepositoryPath> movedPaths) {
     Set<RepositoryPath> recordedPaths = Set.copyOf(state.unresolvedPaths());
-    Set<RepositoryPath> unresolvedPaths = new TreeSet<>(scan.uncertainMoves().keySet());
+    Set<RepositoryPath> unresolvedPaths = new TreeSet<>(movedPaths);
     Stream.concat(scan.changes().stream().map(LocalChange::path), streamPendingPaths())
         .filter(recordedPaths::contains)
         .forEach(unresolvedPaths::add);
@@ -317,15 +374,39 @@ public final class Workspace implements AutoCloseable {
       unresolvedPaths.addAll(rebase.conflictPaths());
       unresolvedPaths.addAll(rebase.displacedPaths());
     }
-    try (LocalFiles files = openLocalFiles()) {
-      lastStatus =
-          new WorkspaceStatus(
-                  scan,
-                  LocalRenames.detectRenames(scan.changes(), files, repository),
-                  List.copyOf(unresolvedPaths))
-              .inheritModes(locked.getExecutableBit());
-      return lastStatus;
+    return List.copyOf(unresolvedPaths);
+  }
+
+  /**
+   * Returns the setting by which Git would convert each of {@code changes} that is not confirmed.
+   */
+  public Map<RepositoryPath, String> findConversions(
+      WorkspaceStatus status, List<LocalChange> changes) {
+    try (GitConversions finder = new GitConversions(locked, state, repository)) {
+      Map<RepositoryPath, String> conversions = finder.findConversions(status, changes);
+      PathMarks.CONFIRMED.readPaths(locked).forEach(conversions::remove);
+      return conversions;
     }
+  }
+
+  /** Records that the user has been shown why {@code paths} stop a commit. */
+  public void markReported(Set<RepositoryPath> paths) {
+    try {
+      if (!areReported(paths)) {
+        PathMarks.REPORTED.addPaths(locked, paths);
+      }
+    } catch (SystemCallException _) {
+      // In a read-only workspace, a later command names the paths again.
+    }
+  }
+
+  public boolean areReported(Set<RepositoryPath> paths) {
+    return Set.copyOf(PathMarks.REPORTED.readPaths(locked)).containsAll(paths);
+  }
+
+  private void removeReviewMarks(Predicate<RepositoryPath> isRemoved) {
+    PathMarks.REPORTED.removePaths(locked, isRemoved);
+    PathMarks.CONFIRMED.removePaths(locked, isRemoved);
   }
 
   /** Returns the last result of {@link #getStatus}. */
@@ -333,17 +414,32 @@ public final class Workspace implements AutoCloseable {
     return lastStatus;
   }
 
-  /** With {@code isForced}, makes the ignored files under {@code paths} local changes. */
+  /**
+   * With {@code isForced}, makes the ignored files under {@code paths} local changes. It also
+   * confirms the files at exactly those paths, and the reported ones below them.
+   */
   public void addPaths(List<RepositoryPath> paths, boolean isForced) {
     if (!PathMarks.EXPOSED.readPaths(locked).isEmpty()) {
       refreshMarks(_ -> false);
     }
-    WorkspaceScanner.checkAddable(locked, state, repository, paths, isForced);
+    Set<RepositoryPath> reportedPaths = Set.copyOf(PathMarks.REPORTED.readPaths(locked));
+    WorkspaceScanner.checkAddable(
+        locked,
+        state,
+        repository,
+        paths.stream().filter(path -> !isForced || !reportedPaths.contains(path)).toList(),
+        isForced);
     if (isForced) {
       PathMarks.FORCED.addPaths(
           locked, WorkspaceScanner.listNewFiles(locked, state, repository, paths));
       PathSelection selection = PathSelection.of(paths);
       try (LocalFiles files = openLocalFiles()) {
+        PathMarks.CONFIRMED.addPaths(
+            locked,
+            Stream.concat(
+                    paths.stream().filter(files::hasFile),
+                    reportedPaths.stream().filter(selection::contains))
+                .toList());
         PathMarks.EXPOSED.removePaths(
             locked, path -> selection.contains(path) && !files.hasFile(path));
       }
@@ -409,6 +505,7 @@ public final class Workspace implements AutoCloseable {
       state = recoverState(locked);
     }
     PathMarks.FORCED.removePaths(locked, selection::contains);
+    removeReviewMarks(selection::contains);
     if (state.unresolvedPaths().stream().anyMatch(selection::contains)) {
       writeState(state.withoutUnresolvedPaths(selection::contains));
     }
@@ -432,6 +529,7 @@ public final class Workspace implements AutoCloseable {
     try (LocalFiles files = openLocalFiles()) {
       PathMarks.FORCED.removePaths(locked, request.isCommitted().or(path -> !files.hasFile(path)));
     }
+    removeReviewMarks(request.isCommitted());
     reviewExposedPaths(exposedPaths);
     return result;
   }

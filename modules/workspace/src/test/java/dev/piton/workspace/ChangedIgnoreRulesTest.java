@@ -137,11 +137,12 @@ class ChangedIgnoreRulesTest extends WorkspaceFixture {
   }
 
   @Test
-  void trackedFileThatMovesUnchangedIntoAnExposedDirectoryIsRenamed() throws IOException {
+  void trackedFileThatMovesUnchangedIntoAnExposedDirectoryIsRenamedOnceAdded() throws IOException {
     exposeFiles();
     moveFile("svc/a", "svc/build/a");
-    assertThat(listChanges()).containsExactly("D svc/a", "A svc/build/a");
+    assertThat(listUnresolved()).containsExactly("svc/a");
 
+    forcePath("svc/build/a");
     land(createCommit("m"));
 
     assertThat(readMainFiles()).containsOnlyKeys("svc/build/a");

@@ -284,8 +284,18 @@ class UnmovedLandTest extends WorkspaceFixture {
         .contains("was not moved");
   }
 
+  /** Confirms each deletion whose content a new file outside {@code path} has by chance. */
   private ChangesetId commitPaths(String message, String path) {
-    return runCommit(createRequest(message, path));
+    CommitRequest request = createRequest(message, path);
+    try {
+      return runCommit(request);
+    } catch (PitonException e) {
+      if (!String.valueOf(e.getMessage()).contains("may have moved")) {
+        throw e;
+      }
+      return runCommit(
+          new CommitRequest(ADMIN, request.author(), message, List.of(), true, request.paths()));
+    }
   }
 
   private ChangesetId runCommit(CommitRequest request) {

@@ -19,7 +19,7 @@ class UntrackedFilesTest extends WorkspaceFixture {
   private static final String RULES = "file:*.log\nbuild/\n.env\n/out/*\n";
 
   @Test
-  void movedDirectoryKeepsItsIgnoredTrackedFiles() throws IOException {
+  void movedDirectoryLandsOnceItsIgnoredTrackedFilesAreAdded() throws IOException {
     checkOut(
         Map.of(
             ".gitignore", RULES,
@@ -30,7 +30,11 @@ class UntrackedFilesTest extends WorkspaceFixture {
     writeFile("new/edited.log", "edited");
     writeFile("new/untracked.log", "3");
     writeFile("new/deep/build/output", "4");
+    assertThatThrownBy(() -> land(createCommit("m")))
+        .hasMessageContainingAll("new/edited.log", "new/deep/build/tool");
 
+    forcePath("new/edited.log");
+    forcePath("new/deep/build/tool");
     land(createCommit("m"));
 
     assertThat(readMainFiles())
@@ -52,7 +56,7 @@ class UntrackedFilesTest extends WorkspaceFixture {
     checkOut(files);
     moveFile("old", "new");
 
-    assertThat(listChanges()).filteredOn(line -> line.startsWith("A new/")).hasSize(200);
+    assertThat(listUnresolved()).hasSize(200);
   }
 
   @Test
@@ -61,7 +65,7 @@ class UntrackedFilesTest extends WorkspaceFixture {
     Files.setLastModifiedTime(getRoot().resolve("a/x.log"), FileTime.fromMillis(0));
     moveFile("a/x.log", "b/x.log");
 
-    assertThat(listChanges()).containsExactly("D a/x.log", "A b/x.log");
+    assertThat(listUnresolved()).containsExactly("a/x.log");
   }
 
   @Test

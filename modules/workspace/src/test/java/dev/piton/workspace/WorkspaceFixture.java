@@ -2,6 +2,7 @@ package dev.piton.workspace;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.api.DraftEntry;
 import dev.piton.api.DraftQuery;
@@ -21,7 +22,9 @@ import dev.piton.workspace.update.UpdateResult;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -33,6 +36,7 @@ abstract class WorkspaceFixture {
   static final String LINES = "1\n2\n3\n4\n5\n6\n7\n";
 
   final TestRepository repository = new TestRepository();
+  final Map<String, String> environment = new HashMap<>(Map.of("GIT_CONFIG_NOSYSTEM", "1"));
   @TempDir Path parent;
 
   Path getRoot() {
@@ -64,7 +68,7 @@ abstract class WorkspaceFixture {
   }
 
   <T> T runCommand(SystemCalls calls, Function<Workspace, T> command) {
-    try (Workspace workspace = Workspace.open(getRoot(), () -> repository, calls)) {
+    try (Workspace workspace = Workspace.open(getRoot(), () -> repository, calls, environment)) {
       return command.apply(workspace);
     }
   }
@@ -154,6 +158,42 @@ abstract class WorkspaceFixture {
     Checkout.checkOut(
         repository,
         new CheckoutRequest(getRoot(), toPaths(paths), Revision.main(), isClean, true, parent));
+  }
+
+  void maskWithPipe(String path) throws Exception {
+    deleteFile(path);
+    runProgram(List.of("mkfifo", path));
+  }
+
+  /** Runs Git on the workspace's files, with a repository beside them and the same environment. */
+  String runGit(String... arguments) throws Exception {
+    return runProgram(Stream.concat(Stream.of("git"), Stream.of(arguments)).toList());
+  }
+
+  private String runProgram(List<String> command) throws Exception {
+    ProcessBuilder builder = new ProcessBuilder(command).directory(getRoot().toFile());
+    builder.environment().keySet().retainAll(List.of("PATH"));
+    builder.environment().put("GIT_DIR", parent.resolve("git").toString());
+    builder.environment().put("GIT_WORK_TREE", getRoot().toString());
+    builder.environment().putAll(environment);
+    Process process = builder.redirectError(parent.resolve("stderr").toFile()).start();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    assertThat(process.waitFor()).as(Files.readString(parent.resolve("stderr"))).isZero();
+    return output;
+  }
+
+  /** Returns once a new file is younger than the workspace's state. */
+  void waitForClockTick() throws IOException {
+    waitForClockTick(getRoot().resolve(".piton/state"));
+  }
+
+  void waitForClockTick(Path file) throws IOException {
+    FileTime changeTime = (FileTime) Files.getAttribute(file, "unix:ctime");
+    Path probe = parent.resolve("clock");
+    do {
+      Files.deleteIfExists(probe);
+    } while (Files.getLastModifiedTime(Files.createFile(probe)).compareTo(changeTime) <= 0);
+    Files.delete(probe);
   }
 
   List<String> readAllContents() throws IOException {

@@ -25,7 +25,8 @@ public final class AddCommand implements Subcommand {
 
   @Option(
       names = {"-f", "--force"},
-      description = "Include ignored files, and the files of a nested repository that PATH names.")
+      description =
+          "Include ignored files and a nested repository's, and confirm files that Git would convert.")
   private boolean isForced;
 
   @Override

@@ -34,12 +34,16 @@ public final class StatusCommand implements Subcommand {
       @Nullable String oldMode,
       @Nullable RepositoryPath from) {}
 
+  record Move(RepositoryPath from, RepositoryPath to) {}
+
   record Report(
       ChangesetId changeset,
       @Nullable Long sequence,
       List<RepositoryPath> paths,
       List<File> files,
       List<RepositoryPath> unresolved,
+      List<Move> possibleMoves,
+      List<RepositoryPath> masked,
       List<RepositoryPath> outside,
       List<RepositoryPath> nested,
       List<RepositoryPath> exposed,
@@ -60,6 +64,10 @@ public final class StatusCommand implements Subcommand {
               state.paths(),
               listFiles(status),
               status.unresolvedPaths(),
+              status.uncertainMoves().entrySet().stream()
+                  .map(move -> new Move(move.getKey(), move.getValue()))
+                  .toList(),
+              List.copyOf(status.masks().keySet()),
               status.scan().outsidePaths(),
               status.scan().nestedPaths(),
               status.scan().exposedPaths(),
@@ -74,6 +82,7 @@ public final class StatusCommand implements Subcommand {
         printText(invocation.getStdout(), report);
       }
       workspace.markRebootReported();
+      workspace.markReported(status.uncertainMoves().keySet());
     }
   }
 
@@ -119,6 +128,7 @@ public final class StatusCommand implements Subcommand {
     }
     report.files().forEach(file -> output.printLine(formatFile(file)));
     report.unresolved().forEach(path -> output.printLine(formatLine("unresolved", path)));
+    report.masked().forEach(path -> output.printLine(formatLine("masked", path)));
     report.outside().forEach(path -> output.printLine(formatLine("outside", path)));
     report.nested().forEach(path -> output.printLine(formatLine("nested", path)));
     report.exposed().forEach(path -> output.printLine(formatLine("exposed", path)));

@@ -29,7 +29,8 @@ public final class UpdateCommand implements Subcommand {
   @Option(
       names = "--add",
       paramLabel = "PATH",
-      description = "Also check out this path, which need not exist yet. Repeatable.")
+      description =
+          "Also check out this path, which need not exist yet. Without --rev, the base stays. Repeatable.")
   private List<RepositoryPath> addedPaths = new ArrayList<>();
 
   @Option(
@@ -53,7 +54,7 @@ public final class UpdateCommand implements Subcommand {
       Revision target =
           revision != null
               ? revision
-              : base.isDraft() ? new Revision.Id(base.changeset()) : Revision.main();
+              : addedPaths.isEmpty() ? Revision.main() : new Revision.Id(base.changeset());
       Workspaces.printUpdate(
           invocation,
           json,

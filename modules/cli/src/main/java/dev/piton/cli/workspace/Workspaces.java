@@ -43,7 +43,8 @@ final class Workspaces {
         Workspace.open(
             invocation.getWorkingDirectory(),
             invocation::getRepository,
-            invocation.getSystemCalls());
+            invocation.getSystemCalls(),
+            invocation.getEnvironment());
     try {
       warnOfSavedFiles(invocation, workspace);
       return workspace;
@@ -212,7 +213,6 @@ final class Workspaces {
       return;
     }
     listFiles(invocation.getStderr(), "new", status.listNewFiles());
-    // A file that moved to an ignored path is among these.
     listFiles(invocation.getStderr(), "deleted", status.listDeletedFiles());
     warnOfExposedFiles(
         invocation, newlyExposedPaths.isEmpty() ? status.scan().exposedPaths() : newlyExposedPaths);

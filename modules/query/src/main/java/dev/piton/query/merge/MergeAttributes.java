@@ -4,6 +4,7 @@ import dev.piton.model.FileMode;
 import dev.piton.model.Limits;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeValue;
+import dev.piton.query.glob.AttributesFile;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -172,6 +172,18 @@ class WorkspaceCommandsTest {
   }
 
   @Test
+  void addingAPathKeepsTheRevision() throws IOException {
+    CLUSTER.getApi().landFiles("m", Map.of("pinned/a", "1", "widened/b", "1"));
+    Path workspace = checkOut("pinned");
+    CLUSTER.getApi().landFiles("m", Map.of("pinned/a", "2", "widened/b", "2"));
+
+    runIn(workspace, 0, "update", "--add", "widened");
+
+    assertThat(workspace.resolve("pinned/a")).hasContent("1");
+    assertThat(workspace.resolve("widened/b")).hasContent("1");
+  }
+
+  @Test
   void emptyPathIsAUsageError() throws IOException {
     CLUSTER.getApi().landFiles("m", Map.of("empty/a", "1"));
     Path workspace = checkOut("empty");

@@ -116,7 +116,7 @@ final class WorkspaceReuse {
         entry -> replacedFiles.put(entry.path(), targetPlan.target.getValue(entry)));
     visitIgnoreFiles(targetPlan.kept, entry -> keptPaths.add(entry.path()));
     return new IgnoreRules(
-        workspace.getRoot(),
+        workspace,
         target.changeset(),
         download.getPaths(),
         () -> repository,

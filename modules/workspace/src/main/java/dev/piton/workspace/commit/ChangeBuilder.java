@@ -79,6 +79,7 @@ final class ChangeBuilder {
   /** {@code changes} are among those of {@code status}. */
   static List<FileEdit> buildEdits(
       Workspace workspace, WorkspaceStatus status, Caller caller, List<LocalChange> changes) {
+    ContentReview.checkNoConversions(workspace, status, changes);
     try (LocalFiles files = workspace.openLocalFiles()) {
       ChangeBuilder builder = new ChangeBuilder(workspace.getRepository(), caller, files);
       List<FileEdit> edits = new ArrayList<>();

@@ -30,22 +30,22 @@ final class ConflictReview {
 
   /** Throws CONFLICT unless {@code request} confirms a review, and no file has new markers. */
   static void checkResolved(Workspace workspace, WorkspaceStatus status, CommitRequest request) {
+    ContentReview.checkNoMasks(workspace, status, request);
     if (!status.unresolvedPaths().isEmpty() && workspace.hasUnreportedReboot()) {
       workspace.markRebootReported();
       throw new PitonException(
           ErrorCode.CONFLICT,
           "the machine has restarted, which may have damaged files; review "
               + WorkspaceException.describePaths(workspace.getStatus().unresolvedPaths())
-              + ", then pass --resolved"
-              + describeUncertainMoves(status.scan().uncertainMoves()));
+              + ", then pass --resolved");
     }
+    ContentReview.checkMoves(workspace, status, request);
     if (!status.unresolvedPaths().isEmpty() && !request.isResolved()) {
       throw new PitonException(
           ErrorCode.CONFLICT,
           "review "
               + WorkspaceException.describePaths(status.unresolvedPaths())
-              + ", then pass --resolved"
-              + describeUncertainMoves(status.scan().uncertainMoves()));
+              + ", then pass --resolved");
     }
     if (status.unresolvedPaths().isEmpty() && workspace.getState().unresolvedPaths().isEmpty()) {
       return;
@@ -83,16 +83,6 @@ final class ConflictReview {
               + WorkspaceException.describePaths(paths)
               + "; keep each with piton add --force PATH, or move it away to commit its deletion");
     }
-  }
-
-  private static String describeUncertainMoves(Map<RepositoryPath, RepositoryPath> moves) {
-    return moves.isEmpty()
-        ? ""
-        : "; "
-            + WorkspaceException.describePaths(moves.keySet())
-            + " may have moved to the ignored "
-            + WorkspaceException.describePaths(moves.values())
-            + ", which only piton add --force includes";
   }
 
   /** Reads every changed file, because one with markers may have been moved or copied. */

@@ -59,6 +59,7 @@ public final class Drafts {
     }
     WorkspaceStatus status = workspace.getStatusOf(request.paths());
     if (status.scan().changes().isEmpty()) {
+      ContentReview.checkNoMasks(workspace, status, request);
       workspace.checkPathsExist(request.paths(), status.scan());
       throw request.createNoChangesError();
     }

@@ -327,6 +327,7 @@ public record Rebases(Workspace workspace, Queries queries, Caller caller) {
     if (scan.changes().stream().anyMatch(change -> !conflictPaths.contains(change.path()))) {
       ChangeBuilder.checkNames(scan);
       ChangeBuilder.checkMessage(request);
+      ContentReview.checkNoConversions(workspace, status, scan.changes());
     }
   }
 

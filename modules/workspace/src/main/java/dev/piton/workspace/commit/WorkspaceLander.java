@@ -317,6 +317,7 @@ public final class WorkspaceLander {
     if (base.sequence() != null && isRerunOf(workspace.getState().landedMessage())) {
       return new LandOutcome(confirmLanded(base.changeset(), base.sequence()), null);
     }
+    ContentReview.checkNoMasks(workspace, status, request);
     workspace.checkPathsExist(request.paths(), status.scan());
     throw new WorkspaceException(request.describeScope() + " has no changes to land");
   }

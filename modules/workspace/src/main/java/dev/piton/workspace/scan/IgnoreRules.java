@@ -18,9 +18,12 @@ import dev.piton.workspace.files.DirectoryCursor;
 import dev.piton.workspace.files.FileNames;
 import dev.piton.workspace.files.FileStatus;
 import dev.piton.workspace.files.MemoryCharge;
+import dev.piton.workspace.gitconfig.GitSettings;
 import dev.piton.workspace.state.Layout;
+import dev.piton.workspace.state.LockedWorkspace;
 import dev.piton.workspace.state.WorkspaceState;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -33,9 +36,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies {@code .gitignore} files. They are read only when an untracked file needs them. A sparse
- * workspace lacks those of the directories above its paths, so they come from the repository. Not
- * thread-safe.
+ * Applies {@code .gitignore} files, and then the user's own ignore files. They are read only when
+ * an untracked file needs them. A sparse workspace lacks those of the directories above its paths,
+ * so they come from the repository. Not thread-safe.
  */
 public final class IgnoreRules implements AutoCloseable {
   private static final String FILE_NAME = ".gitignore";
@@ -57,6 +60,7 @@ public final class IgnoreRules implements AutoCloseable {
   }
 
   private final DirectoryCursor cursor;
+  private final @Nullable GitSettings settings;
   private final ChangesetId changeset;
   private final Map<RepositoryPath, @Nullable TreeValue> replacedFiles;
   private final Predicate<RepositoryPath> isRemovedUnlessIgnored;
@@ -65,8 +69,14 @@ public final class IgnoreRules implements AutoCloseable {
   private final Deque<Level> levels = new ArrayDeque<>();
   private @Nullable Map<RepositoryPath, IgnoreFile> inheritedFiles;
 
-  public IgnoreRules(Directory root, WorkspaceState state, Supplier<Repository> repository) {
-    this(root, state.base().changeset(), state.paths(), repository, Map.of(), _ -> false);
+  /** The user's own rules, the strongest first. */
+  private List<IgnoreFile> userFiles = List.of();
+
+  private boolean ignoresCase;
+
+  public IgnoreRules(
+      LockedWorkspace workspace, WorkspaceState state, Supplier<Repository> repository) {
+    this(workspace, state.base().changeset(), state.paths(), repository, Map.of(), _ -> false);
   }
 
   /**
@@ -76,13 +86,14 @@ public final class IgnoreRules implements AutoCloseable {
    * @param isRemovedUnlessIgnored selects the other ones on disk that stay only if they are ignored
    */
   public IgnoreRules(
-      Directory root,
+      LockedWorkspace workspace,
       ChangesetId changeset,
       List<RepositoryPath> paths,
       Supplier<Repository> repository,
       Map<RepositoryPath, @Nullable TreeValue> replacedFiles,
       Predicate<RepositoryPath> isRemovedUnlessIgnored) {
-    this.cursor = new DirectoryCursor(root);
+    this.cursor = new DirectoryCursor(workspace.getRoot());
+    this.settings = workspace.findGitSettings();
     this.changeset = changeset;
     this.selection = PathSelection.of(paths);
     this.repository = repository;
@@ -114,6 +125,10 @@ public final class IgnoreRules implements AutoCloseable {
       levels.removeLast();
     }
     if (levels.isEmpty()) {
+      if (settings != null) {
+        ignoresCase = settings.ignoresCase();
+        userFiles = settings.readIgnoreFiles().reversed().stream().map(this::parseRules).toList();
+      }
       enterDirectory(RepositoryPath.ROOT, false);
     }
     while (!levels.getLast().path().equals(parent)) {
@@ -134,13 +149,31 @@ public final class IgnoreRules implements AutoCloseable {
       if (isIgnored != null) {
         return isIgnored;
       }
-      relativePath = toBytes(level.path().getName()) + "/" + relativePath;
+      if (!level.path().isRoot()) {
+        relativePath = toBytes(level.path().getName()) + "/" + relativePath;
+      }
+    }
+    for (IgnoreFile file : userFiles) {
+      Boolean isIgnored = file.findVerdict(relativePath, isDirectory);
+      if (isIgnored != null) {
+        return isIgnored;
+      }
     }
     return false;
   }
 
-  private static String toBytes(String name) {
-    return new String(FileNames.encodeName(name), ISO_8859_1);
+  private String toBytes(String name) {
+    return new String(foldCase(FileNames.encodeName(name)), ISO_8859_1);
+  }
+
+  /** Git's {@code core.ignoreCase} affects only ASCII letters. */
+  private byte[] foldCase(byte[] bytes) {
+    for (int index = 0; ignoresCase && index < bytes.length; index++) {
+      if (bytes[index] >= 'A' && bytes[index] <= 'Z') {
+        bytes[index] = (byte) Character.toLowerCase(bytes[index]);
+      }
+    }
+    return bytes;
   }
 
   private void enterDirectory(RepositoryPath directoryPath, boolean isIgnored) {
@@ -195,17 +228,29 @@ public final class IgnoreRules implements AutoCloseable {
     MemoryCharge.addBytes(sizeBytes);
   }
 
-  private static IgnoreFile parseRules(byte[] content) {
+  private IgnoreFile parseRules(byte[] content) {
     // A rule of two bytes becomes several objects.
     MemoryCharge.addBytes(RULE_SIZE_FACTOR * content.length);
-    return new IgnoreFile(content);
+    return new IgnoreFile(foldCase(content.clone()));
   }
 
   /** Has a value for each of {@link #listInheritedPaths}, even if the changeset lacks the file. */
   private Map<RepositoryPath, IgnoreFile> getInheritedFiles() {
     if (inheritedFiles == null) {
       Set<RepositoryPath> paths = listInheritedPaths(selection);
-      Map<RepositoryPath, TreeValue> values = new HashMap<>();
+      Map<RepositoryPath, TreeValue> values = fetchValues(repository, changeset, paths);
+      Map<RepositoryPath, IgnoreFile> files = new HashMap<>();
+      paths.forEach(path -> files.put(path, fetchRules(path, values.get(path))));
+      inheritedFiles = files;
+    }
+    return inheritedFiles;
+  }
+
+  /** Returns the files of {@code changeset} at {@code paths}, in at most one request. */
+  static Map<RepositoryPath, TreeValue> fetchValues(
+      Supplier<Repository> repository, ChangesetId changeset, Collection<RepositoryPath> paths) {
+    Map<RepositoryPath, TreeValue> values = new HashMap<>();
+    if (!paths.isEmpty()) {
       Walker.visitWalk(
           repository.get(),
           new Want.Walk(changeset, PathSelection.of(paths), Want.Depth.PATH),
@@ -217,11 +262,8 @@ public final class IgnoreRules implements AutoCloseable {
               }
             }
           });
-      Map<RepositoryPath, IgnoreFile> files = new HashMap<>();
-      paths.forEach(path -> files.put(path, fetchRules(path, values.get(path))));
-      inheritedFiles = files;
     }
-    return inheritedFiles;
+    return values;
   }
 
   @Override

@@ -43,6 +43,18 @@ public final class LocalFiles implements AutoCloseable {
     return parent == null ? null : parent.findStatus(path.getName());
   }
 
+  /** Returns the deepest directory on disk above {@code path}. */
+  RepositoryPath findDeepestDirectory(RepositoryPath path) {
+    cursor.findParent(path);
+    return cursor.getPath();
+  }
+
+  /** Returns the device of {@link #findDeepestDirectory}. */
+  long getParentDevice(RepositoryPath path) {
+    cursor.findParent(path);
+    return cursor.getDirectory().getStatus().device();
+  }
+
   /** Returns whether the disk has the result of {@code edit}. */
   public boolean matchesEdit(FileEdit edit, ExecutableBit executableBit) {
     FileStatus status = findStatus(edit.path());

@@ -4,8 +4,6 @@ import dev.piton.model.PathSelection;
 import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.state.ExposedEntry;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 
 /**
  * The differences between the disk and the base, in path order.
@@ -16,7 +14,7 @@ import java.util.TreeMap;
  * @param exposedPaths new files that were ignored until a command changed the rules, and are left
  *     out
  * @param exposedEntries every scanned entry with that mark, including directories and added files
- * @param uncertainMoves the ignored file to which a deleted one may have moved, by the deleted path
+ * @param skippedPaths the outermost untracked entries that are ignored or in a nested repository
  */
 public record ScanResult(
     List<LocalChange> changes,
@@ -25,7 +23,7 @@ public record ScanResult(
     List<String> unsupportedPaths,
     List<RepositoryPath> exposedPaths,
     List<ExposedEntry> exposedEntries,
-    Map<RepositoryPath, RepositoryPath> uncertainMoves) {
+    List<RepositoryPath> skippedPaths) {
   public ScanResult withChanges(List<LocalChange> newChanges) {
     return new ScanResult(
         newChanges,
@@ -34,14 +32,12 @@ public record ScanResult(
         unsupportedPaths,
         exposedPaths,
         exposedEntries,
-        uncertainMoves);
+        skippedPaths);
   }
 
   /** Returns the part of this result at or below {@code paths}. */
   public ScanResult selectPaths(List<RepositoryPath> paths) {
     PathSelection selection = PathSelection.of(paths);
-    Map<RepositoryPath, RepositoryPath> selectedMoves = new TreeMap<>(uncertainMoves);
-    selectedMoves.keySet().removeIf(path -> !selection.contains(path));
     return new ScanResult(
         changes.stream().filter(change -> selection.contains(change.path())).toList(),
         outsidePaths.stream().filter(selection::contains).toList(),
@@ -55,6 +51,6 @@ public record ScanResult(
             .toList(),
         exposedPaths.stream().filter(selection::contains).toList(),
         exposedEntries.stream().filter(entry -> selection.contains(entry.path())).toList(),
-        selectedMoves);
+        skippedPaths.stream().filter(selection::contains).toList());
   }
 }

@@ -23,9 +23,7 @@ import dev.piton.workspace.state.WorkspaceState;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +38,6 @@ public final class WorkspaceScanner {
    * @param selection the checked-out paths at or below it
    * @param scanned the paths to scan at or below it
    * @param forced the forced paths at or below it
-   * @param isNew whether it holds no tracked file
    * @param nestedRoot the root of the nested repository that it is within
    */
   private record Scope(
@@ -49,10 +46,8 @@ public final class WorkspaceScanner {
       @Nullable PathSelection selection,
       PathSelection scanned,
       @Nullable PathSelection forced,
-      boolean isNew,
       @Nullable RepositoryPath nestedRoot) {
-    Scope enterChild(
-        Directory child, RepositoryPath childPath, boolean isNewChild, boolean isRoot) {
+    Scope enterChild(Directory child, RepositoryPath childPath, boolean isRoot) {
       String name = childPath.getName();
       return new Scope(
           child,
@@ -61,7 +56,6 @@ public final class WorkspaceScanner {
           requireNonNull(scanned.getRecursiveChild(name)),
           // Forcing a directory does not reach into the repositories beneath it.
           forced == null ? null : isRoot ? forced.getChild(name) : forced.getRecursiveChild(name),
-          isNewChild,
           isRoot ? childPath : nestedRoot);
     }
   }
@@ -70,7 +64,6 @@ public final class WorkspaceScanner {
   private final ExecutableBit executableBit;
   private final ContentVerifier verifier;
   private final IgnoreRules ignoreRules;
-  private final IgnoredEntries ignoredEntries;
   private final PathSelection scanned;
   private final ExposedEntries exposed;
   private final boolean forcesDirectories;
@@ -82,7 +75,6 @@ public final class WorkspaceScanner {
       LockedWorkspace workspace,
       IndexReader index,
       IgnoreRules ignoreRules,
-      IgnoredEntries ignoredEntries,
       PathSelection scanned,
       boolean forcesDirectories) {
     this.exposed = new ExposedEntries(workspace);
@@ -94,14 +86,13 @@ public final class WorkspaceScanner {
             new ArrayList<>(),
             new ArrayList<>(),
             exposed.getEntries(),
-            new TreeMap<>());
+            new ArrayList<>());
     this.forcesDirectories = forcesDirectories;
     this.scanned = scanned;
     this.index = index;
     this.verifier = new ContentVerifier(workspace);
     this.executableBit = workspace.getExecutableBit();
     this.ignoreRules = ignoreRules;
-    this.ignoredEntries = ignoredEntries;
   }
 
   /** Returns what a commit would record. Throws TOO_LARGE past the limit of one change. */
@@ -116,8 +107,8 @@ public final class WorkspaceScanner {
   }
 
   /**
-   * As above, but looks only at {@code paths}, and so sees no move from elsewhere. The ignored
-   * files at exactly {@code forcedPaths} count as new files.
+   * As above, but looks only at {@code paths}. The ignored files at exactly {@code forcedPaths}
+   * count as new files.
    */
   public static ScanResult scanChanges(
       LockedWorkspace workspace,
@@ -125,7 +116,7 @@ public final class WorkspaceScanner {
       Supplier<Repository> repository,
       List<RepositoryPath> paths,
       List<RepositoryPath> forcedPaths) {
-    return runScan(workspace, state, repository, paths, forcedPaths, false, new IgnoredEntries());
+    return runScan(workspace, state, repository, paths, forcedPaths, false);
   }
 
   /** Returns the new files at or below {@code paths}, whether or not they are ignored. */
@@ -134,9 +125,7 @@ public final class WorkspaceScanner {
       WorkspaceState state,
       Supplier<Repository> repository,
       List<RepositoryPath> paths) {
-    return runScan(workspace, state, repository, paths, paths, true, new IgnoredEntries())
-        .changes()
-        .stream()
+    return runScan(workspace, state, repository, paths, paths, true).changes().stream()
         .filter(change -> change.base() == null)
         .map(LocalChange::path)
         .toList();
@@ -147,9 +136,10 @@ public final class WorkspaceScanner {
    */
   public static void markIgnoredFiles(
       LockedWorkspace workspace, WorkspaceState state, Supplier<Repository> repository) {
-    IgnoredEntries entries = new IgnoredEntries();
-    runScan(workspace, state, repository, List.of(RepositoryPath.ROOT), List.of(), false, entries);
-    PathMarks.EXPOSED.addPaths(workspace, entries.getPaths());
+    ScanResult scan =
+        runScan(workspace, state, repository, List.of(RepositoryPath.ROOT), List.of(), false);
+    PathMarks.EXPOSED.addPaths(workspace, scan.skippedPaths());
+    PathMarks.EXPOSED.addPaths(workspace, scan.exposedPaths());
   }
 
   private static ScanResult runScan(
@@ -158,20 +148,13 @@ public final class WorkspaceScanner {
       Supplier<Repository> repository,
       List<RepositoryPath> paths,
       List<RepositoryPath> forcedPaths,
-      boolean forcesDirectories,
-      IgnoredEntries ignoredEntries) {
+      boolean forcesDirectories) {
     try (IndexReader index = workspace.openIndex(state, repository);
-        IgnoreRules ignoreRules = new IgnoreRules(workspace.getRoot(), state, repository)) {
+        IgnoreRules ignoreRules = new IgnoreRules(workspace, state, repository)) {
       WorkspaceScanner scanner =
           new WorkspaceScanner(
-              workspace,
-              index,
-              ignoreRules,
-              ignoredEntries,
-              PathSelection.of(paths),
-              forcesDirectories);
-      ScanResult result =
-          scanner.scanRoot(workspace, state, repository, PathSelection.of(forcedPaths));
+              workspace, index, ignoreRules, PathSelection.of(paths), forcesDirectories);
+      ScanResult result = scanner.scanRoot(workspace, state, PathSelection.of(forcedPaths));
       Limits.checkLimit(
           "changed files count", scanner.getResultCount(), Limits.MAX_CHANGE_FILE_COUNT);
       return result.selectPaths(paths);
@@ -191,7 +174,7 @@ public final class WorkspaceScanner {
     PathSelection selection = PathSelection.of(state.paths());
     PathSelection exposed = PathSelection.of(PathMarks.EXPOSED.readPaths(workspace));
     try (DirectoryCursor cursor = new DirectoryCursor(workspace.getRoot());
-        IgnoreRules rules = new IgnoreRules(workspace.getRoot(), state, repository)) {
+        IgnoreRules rules = new IgnoreRules(workspace, state, repository)) {
       for (RepositoryPath path : paths.stream().filter(path -> !path.isRoot()).toList()) {
         Directory parent = cursor.findParent(path);
         FileStatus status = parent == null ? null : parent.findStatus(path.getName());
@@ -213,46 +196,16 @@ public final class WorkspaceScanner {
   }
 
   private ScanResult scanRoot(
-      LockedWorkspace workspace,
-      WorkspaceState state,
-      Supplier<Repository> repository,
-      @Nullable PathSelection forced) {
+      LockedWorkspace workspace, WorkspaceState state, @Nullable PathSelection forced) {
     Directory root = workspace.getRoot();
     PathSelection selection = PathSelection.of(state.paths());
     try (verifier) {
       scanDirectory(
-          new Scope(root, RepositoryPath.ROOT, selection, scanned, forced, false, null),
-          root.listNames());
+          new Scope(root, RepositoryPath.ROOT, selection, scanned, forced, null), root.listNames());
       verifier.finishVerification(state, result.changes());
     }
     result.changes().sort(Comparator.comparing(LocalChange::path));
     result.nestedPaths().addAll(nestedRoots);
-    try (IgnoredMoves moves =
-        new IgnoredMoves(workspace, state, repository, ignoreRules, ignoredEntries)) {
-      if (getResultCount() < MAX_RESULT_COUNT) {
-        moves.findMoves(result.changes());
-      }
-      moves
-          .getMovedFiles()
-          .forEach((path, status) -> reportAddition(path, status, selection.contains(path)));
-      result.exposedPaths().removeIf(moves.getMovedFiles()::containsKey);
-      result.uncertainMoves().putAll(moves.getUncertainMoves());
-    }
-    result.changes().sort(Comparator.comparing(LocalChange::path));
-    if (getResultCount() < MAX_RESULT_COUNT) {
-      try (LocalFiles files = new LocalFiles(root)) {
-        Map<RepositoryPath, RepositoryPath> moves =
-            ExposedEntries.findMoves(result, files, repository);
-        Map<RepositoryPath, FileStatus> renamedFiles =
-            exposed.removeRenamedFiles(moves, result.changes(), files);
-        renamedFiles.forEach(
-            (path, status) -> reportAddition(path, status, selection.contains(path)));
-        result.changes().sort(Comparator.comparing(LocalChange::path));
-        result.exposedPaths().removeIf(renamedFiles::containsKey);
-        moves.forEach(result.uncertainMoves()::putIfAbsent);
-        result.uncertainMoves().values().removeIf(renamedFiles::containsKey);
-      }
-    }
     return result;
   }
 
@@ -372,6 +325,9 @@ public final class WorkspaceScanner {
       if (!isIgnored) {
         nestedRoots.add(scope.nestedRoot);
       }
+      if (path != null) {
+        result.skippedPaths().add(path);
+      }
       return true;
     }
     if (path == null) {
@@ -383,9 +339,8 @@ public final class WorkspaceScanner {
           || status.isDirectory()) {
         return false;
       }
-      result.exposedPaths().add(path);
     }
-    ignoredEntries.addEntry(path, status, scope.isNew);
+    (isIgnored ? result.skippedPaths() : result.exposedPaths()).add(path);
     return true;
   }
 
@@ -395,7 +350,7 @@ public final class WorkspaceScanner {
         isNew
             ? names.stream().anyMatch(Layout::isRepositoryMetadata)
             : isCheckoutRoot(child, names);
-    scanDirectory(parent.enterChild(child, path, isNew, isRoot), names);
+    scanDirectory(parent.enterChild(child, path, isRoot), names);
   }
 
   /** A tracked directory needs more evidence, since it may hold a test's copy of such metadata. */

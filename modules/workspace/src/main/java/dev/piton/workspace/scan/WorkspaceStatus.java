@@ -13,11 +13,25 @@ import java.util.stream.Collectors;
  *
  * @param renameSources the deletion from which each renamed file derives, by its new path
  * @param unresolvedPaths the changes that need review before they are committed
+ * @param uncertainMoves the file that a commit leaves out and a deleted one may be, by deleted path
+ * @param masks what covers each masked file of the workspace, none of which is among the changes
+ * @param missingAttributeFiles the tracked {@code .gitattributes} files that are deleted or masked
  */
 public record WorkspaceStatus(
     ScanResult scan,
     Map<RepositoryPath, LocalChange> renameSources,
-    List<RepositoryPath> unresolvedPaths) {
+    List<RepositoryPath> unresolvedPaths,
+    Map<RepositoryPath, RepositoryPath> uncertainMoves,
+    Map<RepositoryPath, MaskedPaths.Mask> masks,
+    Set<RepositoryPath> missingAttributeFiles) {
+  /** A status that is only listed or merged, and not committed. */
+  public WorkspaceStatus(
+      ScanResult scan,
+      Map<RepositoryPath, LocalChange> renameSources,
+      List<RepositoryPath> unresolvedPaths) {
+    this(scan, renameSources, unresolvedPaths, Map.of(), Map.of(), Set.of());
+  }
+
   /** Gives each renamed file its source's executable bit, if the file system stores none. */
   public WorkspaceStatus inheritModes(ExecutableBit executableBit) {
     List<LocalChange> changes = new ArrayList<>(scan.changes());
@@ -32,7 +46,13 @@ public record WorkspaceStatus(
               change.sizeBytes(),
               change.changedNanos());
     });
-    return new WorkspaceStatus(scan.withChanges(changes), renameSources, unresolvedPaths);
+    return new WorkspaceStatus(
+        scan.withChanges(changes),
+        renameSources,
+        unresolvedPaths,
+        uncertainMoves,
+        masks,
+        missingAttributeFiles);
   }
 
   /** Returns the deleted files that were not renamed. */

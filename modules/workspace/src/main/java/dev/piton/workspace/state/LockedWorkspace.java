@@ -15,6 +15,7 @@ import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.DirectoryCursor;
 import dev.piton.workspace.files.MemoryCharge;
 import dev.piton.workspace.files.SystemCallException;
+import dev.piton.workspace.gitconfig.GitSettings;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -42,6 +43,7 @@ public final class LockedWorkspace implements AutoCloseable {
   /** The caller's working directory from the root, with a trailing slash; null if it is outside. */
   private @Nullable String workingPath;
 
+  private @Nullable GitSettings gitSettings;
   private Runnable saveListener = () -> {};
   private @Nullable SystemCallException removalFailure;
 
@@ -96,6 +98,15 @@ public final class LockedWorkspace implements AutoCloseable {
   /** {@code listener} runs whenever a file is moved to {@link Layout#SAVED}. */
   public void setSaveListener(Runnable listener) {
     saveListener = listener;
+  }
+
+  public void setGitSettings(GitSettings settings) {
+    gitSettings = settings;
+  }
+
+  /** Returns null in a checkout, whose result must be the same on a host, which lacks them. */
+  public @Nullable GitSettings findGitSettings() {
+    return gitSettings;
   }
 
   /** Both paths are real. No command removes the working directory unless a file needs its name. */

@@ -13,7 +13,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** The lists of untracked files for which the ignore rules do not decide. Each is one file. */
+/** The lists of files for which the ignore rules and attributes do not decide. Each is one file. */
 public enum PathMarks {
   /** The new files that count as local changes although they are ignored, until committed. */
   FORCED("forced"),
@@ -29,7 +29,13 @@ public enum PathMarks {
    * What was ignored before a command changed the rules, and stays out of the local changes. The
    * next full scan narrows the list to the untracked files and directories that no rule ignores.
    */
-  EXPOSED("exposed");
+  EXPOSED("exposed"),
+
+  /** The local changes that a command has named as masked, converted or possibly moved. */
+  REPORTED("reported"),
+
+  /** The masked or converted files that the user has added as they are, until committed. */
+  CONFIRMED("confirmed");
 
   private final String fileName;
 

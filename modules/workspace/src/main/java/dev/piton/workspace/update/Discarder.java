@@ -54,7 +54,7 @@ public final class Discarder {
             .add(change.base().blob());
       }
     }
-    try (IgnoreRules oldRules = new IgnoreRules(workspace.getRoot(), state, repository);
+    try (IgnoreRules oldRules = new IgnoreRules(workspace, state, repository);
         IgnoreRules newRules = openRestoredRules(workspace, state, repository, changes);
         LocalFiles files = new LocalFiles(workspace.getRoot())) {
       return changes.stream()
@@ -91,7 +91,7 @@ public final class Discarder {
           .forEach(file -> restoredFiles.put(file.path(), file.newValue()));
     }
     return new IgnoreRules(
-        workspace.getRoot(), base, state.paths(), repository, restoredFiles, addedPaths::contains);
+        workspace, base, state.paths(), repository, restoredFiles, addedPaths::contains);
   }
 
   /** {@code changes} are those within {@code selection}, in path order. */

@@ -1,9 +1,8 @@
-package dev.piton.query.merge;
+package dev.piton.query.glob;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.piton.model.RepositoryPath;
-import dev.piton.query.glob.GitPattern;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -14,7 +13,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** One file of gitattributes(5), with one byte per char. Immutable. */
-final class AttributesFile {
+public final class AttributesFile {
   private static final String BYTE_ORDER_MARK = "\u00ef\u00bb\u00bf";
   private static final String MACRO_PREFIX = "[attr]";
   private static final int MAX_LINE_BYTES = 2047;
@@ -26,18 +25,25 @@ final class AttributesFile {
   private static final Pattern ASSIGNMENT =
       Pattern.compile("([-!]?)([\\w.][-\\w.]*)(=.*)?", Pattern.DOTALL);
 
-  static final AttributesFile EMPTY = new AttributesFile(new byte[0]);
+  public static final AttributesFile EMPTY = new AttributesFile(new byte[0]);
 
   /** {@code state} is "" for set, "-" for unset, "!" for unspecified, or "=" and a value. */
   private record Assignment(String name, String state) {}
 
   private record Rule(GitPattern pattern, List<Assignment> assignments) {}
 
-  private final List<Rule> rules = new ArrayList<>();
-  private final Map<String, List<Assignment>> macros =
-      new HashMap<>(Map.of("binary", List.of(new Assignment("merge", "-"))));
+  private static final Map<String, List<Assignment>> BUILT_IN_MACROS =
+      Map.of(
+          "binary",
+          List.of(
+              new Assignment("diff", "-"),
+              new Assignment("merge", "-"),
+              new Assignment("text", "-")));
 
-  AttributesFile(byte[] content) {
+  private final List<Rule> rules = new ArrayList<>();
+  private final Map<String, List<Assignment>> macros = new HashMap<>();
+
+  public AttributesFile(byte[] content) {
     String text = new String(content, ISO_8859_1);
     for (String line :
         text.substring(text.startsWith(BYTE_ORDER_MARK) ? BYTE_ORDER_MARK.length() : 0)
@@ -46,6 +52,13 @@ final class AttributesFile {
         parseLine(line);
       }
     }
+  }
+
+  /** Returns a file with only the macros of {@code files}, of which the last has precedence. */
+  public static AttributesFile combineMacros(List<AttributesFile> files) {
+    AttributesFile combined = new AttributesFile(new byte[0]);
+    files.forEach(file -> combined.macros.putAll(file.macros));
+    return combined;
   }
 
   /** Ignores a line that is malformed or has a negative pattern, as Git does. */
@@ -88,7 +101,7 @@ final class AttributesFile {
    * Adds the attributes of {@code path} that {@code states} lacks; the last assignment wins. This
    * file is in {@code directory}, and only {@code rootFile} defines macros.
    */
-  void fillStates(
+  public void fillStates(
       RepositoryPath directory,
       RepositoryPath path,
       AttributesFile rootFile,
@@ -104,7 +117,9 @@ final class AttributesFile {
       Assignment assignment = pending.removeLast();
       if (states.putIfAbsent(assignment.name, assignment.state) == null
           && assignment.state.isEmpty()) {
-        pending.addAll(rootFile.macros.getOrDefault(assignment.name, List.of()));
+        pending.addAll(
+            rootFile.macros.getOrDefault(
+                assignment.name, BUILT_IN_MACROS.getOrDefault(assignment.name, List.of())));
       }
     }
   }

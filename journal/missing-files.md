@@ -1,0 +1,32 @@
+# A commit deletes only what the user deleted (W47, W48, W49)
+
+**Problem.** A pipe or `/dev/null` at a tracked path, a move out of the checked-out paths, and `mv tools build` each landed as a deletion with exit
+code 0. `IgnoredMoves` (411 lines) and half of `ExposedEntries` guessed which ignored file was a moved one, and added it. A wrong guess in one direction
+published a private file (W5), and in the other deleted a tracked one (W11).
+
+**Decision.** Nothing is added by a guess. `MissingFiles` looks at every file that the commit leaves out, for any reason, and can only stop the commit. A false
+match now costs a question, so the search can be generous. `MaskedPaths` handles paths that cannot be read. Both run after the scan, and only on its changes.
+
+The hard part is the opposite requirement: `rm src/x.py` beside `build/lib/x.py` must not ask. The two files have one name and one content, as after `mv`.
+
+| Evidence considered | Result |
+|---|---|
+| Stop for any deletion while anything is ignored | Asks for nearly every deletion |
+| Name and content alone | Asks beside every build that copies sources or resources |
+| The candidate's change time against its old directory's | Only bounds the deletion's time from above; a later edit there hides the move |
+| The inode number in the index | Exact for a rename, but ext4 reuses a number at once, a copied workspace has none right, and `mv` on overlayfs copies. Also a new index format |
+| **Birth time against the time of `.piton/state`** | Chosen. A file born after the base was written, and not renamed since, is another inode. An older output is one if it is unchanged since its birth and lacks the recorded fingerprint |
+
+Another inode still counts if it has the name and an edited content (`sed -i` after the move), or if it replaces a whole directory with preserved times or
+the same layout (`mv` across file systems, `cp -r` and `rm -r`).
+
+**Wrong guess.** "Unchanged since its birth" first allowed 50 ms between birth and change time, for a copy's `chmod`. A test that moves a file within 50 ms of its
+checkout and then updates passed for a copy. An old file now needs equal change and modification times, or preserved times, which no checkout writes.
+
+**Masks are not `unresolved`.** An agent passes `--resolved` after every rebase, so that flag never confirms a mask, and confirms a move only after a command has named it.
+A tmpfs over a directory is not recognized by being empty, since an `update` writes into it; every deletion below a mount point stops.
+
+**Known limits.** A file that is renamed, moved to an ignored path, and then given a new inode by an editor is taken for a build's output, as is `cp f build/ && rm f`.
+A build output that was rewritten in place since an earlier commit causes a needless question.
+
+**Tests.** `MissingFilesTest`, `GitAgreementPropertyTest`, `MaskedWorkspaceTest`.

@@ -1,0 +1,55 @@
+package dev.piton.systemtests.workspace;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.piton.systemtests.harness.Distribution;
+import dev.piton.systemtests.harness.TestCluster;
+import dev.piton.systemtests.harness.TestCommand;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** Lands from a sandbox that hides files, in a mount namespace of its own. */
+class MaskedWorkspaceTest {
+  @AutoClose private static final TestCluster CLUSTER = TestCluster.startSmall();
+
+  @Test
+  void hiddenFilesStayOnMain() {
+    String sandbox =
+        "unshare --mount setpriv --bounding-set=-dac_override,-dac_read_search"
+            + " --inh-caps=-dac_override,-dac_read_search ";
+    assumeTrue(
+        TestCommand.of("sh", "-c", sandbox + "true").run().exitCode() == 0,
+        "needs the right to mount");
+    CLUSTER.getApi().landFiles("m", Map.of("app/secrets/key", "1", "app/main", "2"));
+    String script =
+        """
+        piton=$0
+        "$piton" checkout "$WORKSPACE" app; cd "$WORKSPACE"; : >../empty; echo 3 >app/main
+        check_refusal() {
+          if "$piton" land -m m --resolved 2>../error; then exit 1; fi
+          grep app/secrets ../error
+        }
+        mount --bind /dev/null app/secrets/key; check_refusal; umount app/secrets/key
+        mount --bind ../empty app/secrets/key; check_refusal; umount app/secrets/key
+        chmod 0 app/secrets; check_refusal; chmod 755 app/secrets
+        mount -t tmpfs tmpfs app/secrets; check_refusal
+        "$piton" status | grep 'masked.*app/secrets/key'
+        "$piton" land -m m app/main
+        test "$("$piton" cat app/secrets/key)" = 1
+        "$piton" add --force app/secrets/key; "$piton" land -m confirmed
+        """;
+
+    TestCommand.of(
+            "sh", "-c", sandbox + "bash -exc \"$SCRIPT\" \"$0\"", Distribution.getExecutable())
+        .withVariables(CLUSTER.getClientVariables())
+        .withVariable("PITON_DAEMON", "off")
+        .withVariable("WORKSPACE", CLUSTER.allocatePath())
+        .withVariable("SCRIPT", script)
+        .runSuccessfully();
+
+    assertThat(CLUSTER.createCommand("ls", "-r", "app").runSuccessfully().getStdout())
+        .isEqualTo("app/main\n");
+  }
+}
