@@ -11,3 +11,27 @@
 That is 4 to 5 minutes by calculation. On two cores the tests still run in one JVM.
 
 More JVMs, and modules in parallel, were not tried: tests with real timeouts would share the cores with more clusters.
+
+## Phases side by side
+
+By 0.6.0 the run had grown to 1,604 s: `scripts/test` linted, built, and tested 21 modules one after another, and the contract and up to 10 minutes of
+scripts of known bugs followed. Those scripts could never fail the run. No test was changed or removed here either.
+
+| Phase | Start, s | Duration, s | How it became independent |
+|---|---|---|---|
+| Build; model check | 0 | 42; 46 | |
+| Contract | 42 | 59 | It needs only the distribution |
+| Lint | 42 | 319 (96 alone) | It compiles a copy of the sources. It used to delete the classes, so that the build followed it |
+| Packaging | 361 | 205 | It rebuilds the distribution, so it uses that copy too |
+| Module tests | 59 | 435 | `compile surefire:test` with the compiler and the resources skipped writes nothing, so two Maven runs share one checkout. Three modules at a time |
+| System tests | 59 | 687 | The same |
+| All | | 746 | |
+
+That is one run on 32 cores, which other builds shared at a load average of up to 102. Nothing timed out, so the fear above was unfounded. The system tests are the critical path: their classes
+sum to 3,280 s on 6 JVMs, and the longest takes 309 s. They now get 8 JVMs.
+
+- **One reactor with `--threads`** was the obvious form, but Maven orders tests as it orders compilation. The system tests would still have waited for the chain from `model` to `cli`.
+- **`surefire:test` alone** cannot resolve the other modules: Maven 3.8 offers a module's classes only after that session has run its `compile` phase.
+- Below 8 cores the phases run in turn.
+
+The time that this freed goes to `RollingUpgradeTest`, the first test that can fail with two releases running. Building 0.6.0 for it takes 15 s beside the other phases.
