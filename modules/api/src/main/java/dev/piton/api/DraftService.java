@@ -35,10 +35,7 @@ public interface DraftService {
 
   void updateDrafts(Caller caller, DraftUpdate update);
 
-  /**
-   * Returns false if {@code publish} is a CONFLICT. A node before release 0.4.0 cannot forward its
-   * expectations, so the call is repeated without them, and the leader checks a stack itself.
-   */
+  /** Returns false if {@code publish} is a CONFLICT. */
   default boolean tryPublishDrafts(Caller caller, DraftUpdate.Publish publish) {
     try {
       updateDrafts(caller, publish);
@@ -47,11 +44,7 @@ public interface DraftService {
       if (e.getCode() == ErrorCode.CONFLICT) {
         return false;
       }
-      if (publish.expectations().isEmpty()
-          || !String.valueOf(e.getMessage()).contains(DraftUpdate.UNKNOWN_TYPE_MESSAGE)) {
-        throw e;
-      }
-      return tryPublishDrafts(caller, publish.withoutExpectations());
+      throw e;
     }
   }
 

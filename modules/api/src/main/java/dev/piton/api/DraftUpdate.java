@@ -11,8 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A change to the draft index. It takes effect whole or not at all, and is safe to repeat. */
 public sealed interface DraftUpdate {
-  /** Part of the rejection of {@link Publish#expectations} by a node before release 0.4.0. */
-  String UNKNOWN_TYPE_MESSAGE = "a draft update has an unknown type";
 
   /**
    * Keeps a draft, and every stack that holds it, from landing. Only its subject or an admin may.
@@ -133,7 +131,7 @@ public sealed interface DraftUpdate {
                   input ->
                       new Expectation(
                           input.readChangesetId(), input.readOptional(Decoder::readChangesetId))));
-      default -> throw new CorruptDataException(UNKNOWN_TYPE_MESSAGE);
+      default -> throw new CorruptDataException("a draft update has an unknown type");
     };
   }
 

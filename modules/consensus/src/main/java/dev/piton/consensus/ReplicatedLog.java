@@ -19,7 +19,7 @@ public interface ReplicatedLog extends AutoCloseable {
   int MAX_ENTRY_BYTES = 8 << 20;
 
   /** The number that this release reports to its peers. Release 0.N.0 has the number N. */
-  int CURRENT_RELEASE = 4;
+  int CURRENT_RELEASE = 7;
 
   /**
    * Appends {@code data} if this replica is the leader of {@code expectedTerm}. Proposals are
@@ -67,14 +67,9 @@ public interface ReplicatedLog extends AutoCloseable {
     return findMajorityTime();
   }
 
-  /** Returns the voters that ran release 0.1.0 when they last responded. Contacts no peer. */
-  default List<String> listOutdatedVoters() {
-    return List.of();
-  }
-
   /**
-   * Returns the voters that have not reported at least {@code release}, including those that have
-   * not responded since this replica started. Contacts no peer.
+   * Returns the voters that have not reported at least {@code release}, including those whose last
+   * probe failed. Contacts no peer.
    */
   default List<String> listVotersBeforeRelease(int release) {
     return List.of();

@@ -44,23 +44,10 @@ public interface ReplicatedStateMachine extends SnapshotVerifier {
     throw new IOException("the state machine serves no records");
   }
 
-  /**
-   * Called at start if the log is new, or was last run by a release before 0.3.0. After a crash, it
-   * is called again unless it had returned.
-   */
-  default void prepareFirstStart() throws IOException {}
-
-  /**
-   * Returns whether the machine knows that its state's record of the voters' upgrade is about this
-   * log. It is false after {@link #prepareFirstStart}. Probe responses carry it, so it never
-   * blocks.
-   */
-  default boolean isUpgradeRecordConfirmed() {
-    return false;
+  /** Returns the oldest release that can apply this log, and so join it. It never blocks. */
+  default int getMinPeerRelease() {
+    return 0;
   }
-
-  /** Called on any thread, whenever a peer reports {@link #isUpgradeRecordConfirmed}. */
-  default void confirmUpgradeRecord() {}
 
   /** Applies committed entries. Indexes ascend, with gaps where Raft has entries of its own. */
   void applyEntries(List<CommittedEntry> entries) throws IOException;

@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /** A list of lines. Reusing the instance after a restart models persistent state. Thread-safe. */
 final class ListStateMachine implements ReplicatedStateMachine {
@@ -18,8 +17,7 @@ final class ListStateMachine implements ReplicatedStateMachine {
 
   final CompletableFuture<Throwable> fatalError = new CompletableFuture<>();
   final List<Object> attachments = new CopyOnWriteArrayList<>();
-  final AtomicInteger firstStartCount = new AtomicInteger();
-  private volatile boolean isUpgradeRecordConfirmed;
+  volatile int minPeerRelease;
   volatile long leaderTerm;
   volatile int loadCount;
 
@@ -55,19 +53,8 @@ final class ListStateMachine implements ReplicatedStateMachine {
   }
 
   @Override
-  public void prepareFirstStart() {
-    firstStartCount.incrementAndGet();
-    isUpgradeRecordConfirmed = false;
-  }
-
-  @Override
-  public boolean isUpgradeRecordConfirmed() {
-    return isUpgradeRecordConfirmed;
-  }
-
-  @Override
-  public void confirmUpgradeRecord() {
-    isUpgradeRecordConfirmed = true;
+  public int getMinPeerRelease() {
+    return minPeerRelease;
   }
 
   synchronized void loseLastValue() {

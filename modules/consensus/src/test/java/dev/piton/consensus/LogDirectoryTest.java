@@ -1,11 +1,8 @@
 package dev.piton.consensus;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piton.consensus.jraft.Replica;
-import dev.piton.consensus.storage.ChecksummedFile;
-import dev.piton.consensus.storage.RecordCodec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,45 +29,6 @@ class LogDirectoryTest {
       assertThatThrownBy(() -> cluster.startNode(node))
           .isInstanceOf(CorruptLogException.class)
           .hasMessageContaining(fileName);
-    }
-  }
-
-  @Test
-  void preparesTheMachineOnlyForANewLogOrOneOfFormatVersion1() throws Exception {
-    try (var cluster = new RaftTestCluster(directory, 3)) {
-      RaftTestNode node = cluster.nodes.getFirst();
-      for (int startCount = 0; startCount < 2; startCount++) {
-        cluster.startNode(node);
-        cluster.stopNode(node);
-        assertThat(node.machine.firstStartCount).hasValue(1);
-      }
-      ChecksummedFile.write(
-          node.directory.resolve("identity"),
-          RecordCodec.encode(output -> {
-            output.writeInt(1);
-            output.writeUTF("store-0");
-          }));
-
-      cluster.startNode(node);
-
-      assertThat(node.machine.firstStartCount).hasValue(2);
-    }
-  }
-
-  @Test
-  void storeWithANewDiskTakesTheConfirmationOfTheUpgradeFromAPeer() throws Exception {
-    try (var cluster = new RaftTestCluster(directory, 3)) {
-      RaftTestNode leader = cluster.startAll();
-      cluster.commitValue("value");
-      assertThat(cluster.nodes).noneMatch(node -> node.machine.isUpgradeRecordConfirmed());
-      RaftTestNode replaced = cluster.listOthers(leader).getFirst();
-      cluster.stopNode(replaced);
-      replaced.wipeDisk();
-      leader.machine.confirmUpgradeRecord();
-
-      cluster.startAll();
-
-      assertThat(replaced.machine.isUpgradeRecordConfirmed()).isTrue();
     }
   }
 

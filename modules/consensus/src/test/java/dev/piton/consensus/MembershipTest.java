@@ -5,6 +5,7 @@ import static dev.piton.consensus.RaftTestCluster.readValues;
 import static dev.piton.consensus.RaftTestCluster.waitForLeader;
 import static dev.piton.consensus.RaftTestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piton.consensus.ConsensusException.Reason;
 import dev.piton.consensus.recovery.PeerSurvey;
@@ -67,6 +68,17 @@ class MembershipTest {
 
       cluster.commitValue("value");
       assertThat(readValues(leader)).containsExactly("value");
+    }
+  }
+
+  @Test
+  void refusesVoterOfAReleaseBeforeTheClusterVersion() throws Exception {
+    try (var cluster = new RaftTestCluster(directory, 3)) {
+      RaftTestNode leader = cluster.startAll();
+      leader.machine.minPeerRelease = ReplicatedLog.CURRENT_RELEASE + 1;
+
+      assertThatThrownBy(() -> joinCluster(cluster, "store-3"))
+          .hasMessageContaining("nodeId=store-3 runs release 0.7.0, but cluster_version=8");
     }
   }
 

@@ -158,9 +158,9 @@ final class StoreBackend implements Backend {
         "The sequence through which blame is derived",
         () -> status.readStoreStatus().blameSequence());
     meters.addGauge(
-        "local.read.regions",
-        "Regions that read main locally under the replicated policy",
-        () -> status.readStoreStatus().localRegionCount());
+        "cluster.version",
+        "The replicated version, which gates new entry types and formats",
+        () -> status.readStoreStatus().clusterVersion());
     addCounter(meters, "land.batches", "Batches that moved main", StoreStatus::batchCount);
     addCounter(
         meters,

@@ -9,7 +9,6 @@ import dev.piton.model.StoredObject;
 import dev.piton.store.replication.AppliedTips;
 import dev.piton.store.replication.LogClient;
 import dev.piton.store.replication.StoreCounters;
-import dev.piton.store.replication.VisibleMain;
 import dev.piton.store.storage.Storage;
 import java.time.Duration;
 import java.util.List;
@@ -29,17 +28,12 @@ final class Feed {
 
   private final AppliedTips tips;
   private final LogClient logClient;
-  private final VisibleMain visibleMain;
+
   private final StoreCounters counters;
   private final AsyncLoadingCache<Range, FeedEvent> events;
 
-  Feed(
-      Storage storage,
-      AppliedTips tips,
-      LogClient logClient,
-      VisibleMain visibleMain,
-      StoreCounters counters) {
-    this.visibleMain = visibleMain;
+  Feed(Storage storage, AppliedTips tips, LogClient logClient, StoreCounters counters) {
+
     this.tips = tips;
     this.logClient = logClient;
     this.counters = counters;
@@ -66,8 +60,7 @@ final class Feed {
       }
       Range range = selectRange(sequence, tipSequence);
       FeedEvent event = getEvent(range);
-      sink.accept(
-          range.throughSequence() > visibleMain.getTip().sequence() ? event.toPending() : event);
+      sink.accept(event);
       counters.feedObjects.add(event.changesets().size() + (long) event.objects().size());
       sequence = range.throughSequence();
     }

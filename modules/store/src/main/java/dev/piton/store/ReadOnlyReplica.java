@@ -1,5 +1,7 @@
 package dev.piton.store;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.piton.api.Blame;
 import dev.piton.api.Deadline;
 import dev.piton.api.FeedEvent;
@@ -7,6 +9,7 @@ import dev.piton.api.FeedSource;
 import dev.piton.api.HistoryEntry;
 import dev.piton.api.HistoryQuery;
 import dev.piton.api.MainRequest;
+import dev.piton.api.MainUnavailableException;
 import dev.piton.api.ReadOnlyRepository;
 import dev.piton.api.SmallSubtrees;
 import dev.piton.api.Tip;
@@ -28,7 +31,6 @@ import dev.piton.query.blame.BlameService;
 import dev.piton.store.replication.AppliedTips;
 import dev.piton.store.replication.LogClient;
 import dev.piton.store.replication.StoreCounters;
-import dev.piton.store.replication.VisibleMain;
 import dev.piton.store.storage.ObjectTable;
 import dev.piton.store.storage.Storage;
 import java.time.Duration;
@@ -43,21 +45,17 @@ final class ReadOnlyReplica implements ReadOnlyRepository, FeedSource {
   private final Storage storage;
   private final AppliedTips tips;
   private final LogClient logClient;
-  private final VisibleMain visibleMain;
+
   private final Feed feed;
   private final BlameService blameService;
+  private volatile boolean hasRecovered;
 
-  ReadOnlyReplica(
-      Storage storage,
-      AppliedTips tips,
-      LogClient logClient,
-      VisibleMain visibleMain,
-      StoreCounters counters) {
-    this.visibleMain = visibleMain;
+  ReadOnlyReplica(Storage storage, AppliedTips tips, LogClient logClient, StoreCounters counters) {
+
     this.storage = storage;
     this.tips = tips;
     this.logClient = logClient;
-    this.feed = new Feed(storage, tips, logClient, visibleMain, counters);
+    this.feed = new Feed(storage, tips, logClient, counters);
     this.blameService = new BlameService(this, storage.getBlames());
   }
 
@@ -67,24 +65,47 @@ final class ReadOnlyReplica implements ReadOnlyRepository, FeedSource {
 
   @Override
   public TipBundle readMain(MainRequest request) {
-    return visibleMain.readMain(request.horizon());
+    try {
+      logClient.awaitReadIndex();
+      return TipBundle.of(tips.getTip());
+    } catch (PitonException e) {
+      throw new MainUnavailableException(
+          requireNonNull(e.getMessage()), hasRecovered() ? tips.getTip().changeset() : null, e);
+    }
+  }
+
+  /**
+   * Throws UNAVAILABLE until the replica has recovered once. Before that its order of main may be
+   * of another history, as after a restore from another backup.
+   */
+  private void checkRecovered() {
+    if (!hasRecovered()) {
+      throw PitonException.unavailable("the store is recovering");
+    }
+  }
+
+  private boolean hasRecovered() {
+    if (!hasRecovered && logClient.isParticipating()) {
+      hasRecovered = true;
+    }
+    return hasRecovered;
   }
 
   @Override
   public Tip readRecentTip() {
-    visibleMain.checkRecovered();
-    return visibleMain.readRecentTip();
+    checkRecovered();
+    return tips.getTip();
   }
 
   @Override
   public Tip awaitTip(long afterSequence, Duration timeout) {
-    visibleMain.checkRecovered();
-    return visibleMain.awaitTip(afterSequence, Deadline.after(timeout));
+    checkRecovered();
+    return tips.awaitTip(afterSequence, Deadline.after(timeout));
   }
 
   @Override
   public ChangesetId resolveSequence(long sequence) {
-    requireVisibleSequence(sequence);
+    requireSequence(sequence);
     return storage.getMain().readChangesetId(sequence);
   }
 
@@ -94,24 +115,16 @@ final class ReadOnlyReplica implements ReadOnlyRepository, FeedSource {
         logClient.readConfirmingAbsence(() -> storage.getGitCommits().readSequence(commit)));
   }
 
-  void requireVisibleSequence(long sequence) {
-    requireSequence(sequence);
-    visibleMain.awaitVisible(sequence);
-  }
-
   /** Returns once {@code sequence} has been applied; NOT_FOUND if main has not reached it. */
-  private void requireSequence(long sequence) {
-    visibleMain.checkRecovered();
+  void requireSequence(long sequence) {
+    checkRecovered();
     if (sequence > tips.getTip().sequence()) {
       logClient.awaitReadIndex();
     }
     long tipSequence = tips.getTip().sequence();
     if (sequence < 0 || sequence > tipSequence) {
       throw PitonException.notFound(
-          "sequence="
-              + sequence
-              + " is not on main, whose tip is at sequence="
-              + visibleMain.getTip().sequence());
+          "sequence=" + sequence + " is not on main, whose tip is at sequence=" + tipSequence);
     }
   }
 
@@ -175,7 +188,7 @@ final class ReadOnlyReplica implements ReadOnlyRepository, FeedSource {
 
   @Override
   public void streamFeed(long afterSequence, Consumer<FeedEvent> sink) {
-    visibleMain.checkRecovered();
+    checkRecovered();
     feed.streamFeed(afterSequence, sink);
   }
 }

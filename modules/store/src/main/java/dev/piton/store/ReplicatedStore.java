@@ -30,6 +30,7 @@ import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
 import dev.piton.model.Tree;
 import dev.piton.model.TreeId;
+import dev.piton.store.entry.UploadCommand;
 import dev.piton.store.land.Admission;
 import dev.piton.store.land.ChangeLocks;
 import dev.piton.store.land.DiskReserve;
@@ -37,10 +38,8 @@ import dev.piton.store.land.ReplicaLander;
 import dev.piton.store.land.Uploader;
 import dev.piton.store.replication.LeaderRouter;
 import dev.piton.store.replication.LogClient;
-import dev.piton.store.replication.StoreCommand;
 import dev.piton.store.replication.StoreCounters;
 import dev.piton.store.replication.StoreStateMachine;
-import dev.piton.store.replication.VisibleMain;
 import dev.piton.store.storage.Storage;
 import java.io.IOException;
 import java.io.InputStream;
@@ -66,14 +65,14 @@ final class ReplicatedStore implements Store {
   private final StoreCounters counters;
   private final LogClient logClient;
   private final LeaderRouter router;
-  private final VisibleMain visibleMain;
+
   private final Admission admission;
   private final Uploader uploader;
   private final StoreDrafts drafts;
   private final StoreServices services;
   private final ReplicaLander lander;
   private final ReadOnlyReplica replica;
-  private final Thread historyIdThread;
+  private final Thread versionThread;
   private final QueryLimiter historyLimiter;
   private final QueryLimiter blameLimiter;
   private final BlameFollower blameFollower;
@@ -92,7 +91,7 @@ final class ReplicatedStore implements Store {
     log = logFactory.openLog(machine);
     logClient = new LogClient(options.nodeId(), log, machine);
     router = new LeaderRouter(options.nodeId(), logClient, peers);
-    visibleMain = new VisibleMain(storage, machine, logClient, router);
+
     admission = new Admission(counters);
     uploader =
         new Uploader(
@@ -101,26 +100,24 @@ final class ReplicatedStore implements Store {
                 options.dataDirectory(), options.diskReserveBytes(), log::isLogFull, counters),
             counters);
     ChangeLocks changeLocks = new ChangeLocks();
-    drafts =
-        new StoreDrafts(
-            this, storage, logClient, router, visibleMain, uploader, admission, changeLocks);
+    drafts = new StoreDrafts(this, storage, logClient, router, uploader, admission, changeLocks);
     lander =
-        new ReplicaLander(
-            storage, logClient, router, visibleMain, uploader, admission, changeLocks, counters);
-    replica = new ReadOnlyReplica(storage, machine.getTips(), logClient, visibleMain, counters);
+        new ReplicaLander(storage, logClient, router, uploader, admission, changeLocks, counters);
+    replica = new ReadOnlyReplica(storage, machine.getTips(), logClient, counters);
     historyLimiter = new QueryLimiter("history", Math.max(2, CORE_COUNT / 2), counters);
     blameLimiter = new QueryLimiter("blame", Math.clamp(CORE_COUNT / 2, 2, 8), counters);
     blameFollower = new BlameFollower(storage, machine.getTips(), replica.getBlameService());
     uploadCollector = new UploadCollector(storage, machine, logClient, admission);
     draftRepair = new StaleDraftRepair(storage, logClient);
-    services = new StoreServices(router);
-    historyIdThread = Thread.ofVirtual().name("piton-history-id").start(this::awaitHistoryId);
+    services = new StoreServices(logClient, router);
+    versionThread =
+        Thread.ofVirtual().name("piton-cluster-version").start(this::awaitHistoryAndVersion);
   }
 
-  private void awaitHistoryId() {
+  private void awaitHistoryAndVersion() {
     try {
-      logClient.awaitHistoryId();
-    } catch (InterruptedException _) {
+      logClient.awaitHistoryAndVersion();
+    } catch (InterruptedException | PitonException _) {
       // The store is closed.
     }
   }
@@ -231,7 +228,7 @@ final class ReplicatedStore implements Store {
   @Override
   public List<HistoryEntry> readHistory(HistoryQuery query) {
     checkNotDiverged();
-    replica.requireVisibleSequence(query.throughSequence());
+    replica.requireSequence(query.throughSequence());
     return historyLimiter.runQuery(() -> replica.readHistory(query));
   }
 
@@ -310,16 +307,13 @@ final class ReplicatedStore implements Store {
 
   @Override
   public Tip saveCheckpoint(Path directory) throws IOException {
-    Tip tip = machine.saveCheckpoint(directory);
-    visibleMain.awaitVisible(tip.sequence());
-    return tip;
+    return machine.saveCheckpoint(directory);
   }
 
   @Override
   public void commitEmptyEntry() {
     LogClient.awaitApplied(
-        logClient.proposeEntry(new StoreCommand.Upload(0, List.of()), null),
-        LogClient.COMMIT_TIMEOUT);
+        logClient.proposeEntry(new UploadCommand(0, List.of()), null), LogClient.COMMIT_TIMEOUT);
   }
 
   @Override
@@ -330,12 +324,12 @@ final class ReplicatedStore implements Store {
             || (status.role() == LogStatus.Role.FOLLOWER
                 && status.leaderId() != null
                 && status.lagMillis() < MAX_READY_LAG.toMillis());
-    long visibleSequence = visibleMain.getTip().sequence();
+    long sequence = logClient.getTip().sequence();
     return new StoreStatus(
         isReady && !log.isDiverged(),
         logClient.isLeader(),
-        visibleSequence,
-        Math.min(blameFollower.getDerivedSequence(), visibleSequence),
+        sequence,
+        Math.min(blameFollower.getDerivedSequence(), sequence),
         admission.getWriteCount(),
         counters.batches.sum(),
         counters.compareAndSwaps.sum(),
@@ -344,7 +338,7 @@ final class ReplicatedStore implements Store {
         counters.shedRequests.sum(),
         counters.fetchedObjects.sum(),
         counters.feedObjects.sum(),
-        visibleMain.getAppliedPolicy().minRoundTripNanos().size());
+        logClient.getClusterVersion());
   }
 
   @Override
@@ -359,8 +353,8 @@ final class ReplicatedStore implements Store {
 
   @Override
   public void close() {
-    historyIdThread.interrupt();
-    visibleMain.close();
+    versionThread.interrupt();
+
     uploadCollector.close();
     draftRepair.close();
     blameFollower.close();

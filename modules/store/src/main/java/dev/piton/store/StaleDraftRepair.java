@@ -1,11 +1,10 @@
 package dev.piton.store;
 
 import dev.piton.api.Deadline;
-import dev.piton.api.HistoryId;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.PitonException;
+import dev.piton.store.entry.SupersedeDraftsCommand;
 import dev.piton.store.replication.LogClient;
-import dev.piton.store.replication.StoreCommand;
 import dev.piton.store.storage.ChangeRules;
 import dev.piton.store.storage.DraftIndexWriter;
 import dev.piton.store.storage.Storage;
@@ -17,8 +16,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Supersedes the drafts that earlier releases left open against {@link ChangeRules}. A store does
- * so once, when it leads and every voter is upgraded. A migration could not, because replicas
- * migrate at different log positions. Thread-safe.
+ * so once, when it first leads. A migration could not, because replicas migrate at different log
+ * positions. Thread-safe.
  */
 final class StaleDraftRepair implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(StaleDraftRepair.class);
@@ -39,9 +38,7 @@ final class StaleDraftRepair implements AutoCloseable {
     while (!thread.isInterrupted()) {
       try {
         Deadline.after(POLL_INTERVAL).sleepUntilExpired();
-        if (logClient.isLeader()
-            && !logClient.getHistoryId().isNone()
-            && logClient.canUseChangeRules()) {
+        if (logClient.isLeader() && !logClient.getHistoryId().isNone()) {
           repairDrafts();
           return;
         }
@@ -57,16 +54,11 @@ final class StaleDraftRepair implements AutoCloseable {
         .streamStaleOpenDrafts()
         .gather(Gatherers.windowFixed(DraftIndexWriter.MAX_SUPERSEDED_COUNT))
         .forEach(this::supersedeDrafts);
-    // Records the upgrade for a later leader that cannot reach every voter.
-    if (logClient.getHistoryId().equals(HistoryId.LEGACY) && !logClient.hasChangeRules()) {
-      supersedeDrafts(List.of());
-    }
   }
 
   private void supersedeDrafts(List<ChangesetId> drafts) {
     LogClient.awaitApplied(
-        logClient.proposeEntry(new StoreCommand.SupersedeDrafts(drafts), null),
-        LogClient.COMMIT_TIMEOUT);
+        logClient.proposeEntry(new SupersedeDraftsCommand(drafts), null), LogClient.COMMIT_TIMEOUT);
   }
 
   @Override

@@ -17,11 +17,9 @@ import dev.piton.store.land.Admission;
 import dev.piton.store.land.ChangeLocks;
 import dev.piton.store.land.DraftUpdater;
 import dev.piton.store.land.DraftWriter;
-import dev.piton.store.land.StagedDrafts;
 import dev.piton.store.land.Uploader;
 import dev.piton.store.replication.LeaderRouter;
 import dev.piton.store.replication.LogClient;
-import dev.piton.store.replication.VisibleMain;
 import dev.piton.store.storage.DraftSearch;
 import dev.piton.store.storage.Storage;
 import java.util.List;
@@ -36,8 +34,7 @@ final class StoreDrafts implements DraftService {
   private final Storage storage;
   private final LogClient logClient;
   private final LeaderRouter router;
-  private final VisibleMain visibleMain;
-  private final StagedDrafts stagedDrafts;
+
   private final DraftWriter writer;
   private final DraftUpdater updater;
 
@@ -46,43 +43,35 @@ final class StoreDrafts implements DraftService {
       Storage storage,
       LogClient logClient,
       LeaderRouter router,
-      VisibleMain visibleMain,
       Uploader uploader,
       Admission admission,
       ChangeLocks locks) {
     this.storage = storage;
     this.logClient = logClient;
     this.router = router;
-    this.visibleMain = visibleMain;
+
     writer = new DraftWriter(storage, logClient, uploader, admission);
-    stagedDrafts = new StagedDrafts(storage.getDrafts());
+
     updater =
         new DraftUpdater(
             storage,
             logClient,
             admission,
             locks,
-            (caller, publish) -> {
-              LegacyPublications.checkPublication(repository, caller, publish);
-              stagedDrafts.checkNotOutdated(publish);
-            });
+            (caller, publish) -> LegacyPublications.checkPublication(repository, caller, publish));
   }
 
   @Override
   public DraftPage listDrafts(DraftQuery query) {
     logClient.awaitReadIndex();
-    DraftPage page = new DraftSearch(storage).listDrafts(query);
-    visibleMain.awaitStoredStateVisible();
-    return page;
+    return new DraftSearch(storage).listDrafts(query);
   }
 
   @Override
   public List<DraftStatus> readStatuses(List<ChangesetId> drafts) {
     Limits.checkLimit("drafts count", drafts.size(), MAX_STATUS_COUNT);
     logClient.awaitReadIndex();
-    List<DraftStatus> statuses = storage.getDrafts().readStatuses(drafts, storage.getObjects());
-    visibleMain.awaitStoredStateVisible();
-    return statuses;
+    return storage.getDrafts().readStatuses(drafts, storage.getObjects());
   }
 
   @Override
@@ -96,7 +85,7 @@ final class StoreDrafts implements DraftService {
     if (isIdle && query.mode() == DraftEvents.Mode.WAIT && deadline.awaitCompletion(nextWrite)) {
       events = new DraftSearch(storage).readEvents(query);
     }
-    visibleMain.awaitStoredStateVisible();
+
     return events;
   }
 
@@ -118,16 +107,7 @@ final class StoreDrafts implements DraftService {
       Function<Repository, ChangesetId> remoteWrite) {
     caller.checkCanWrite();
     return router.routeRepeatable(
-        () -> {
-          ChangesetId draft = writer.createDraft(caller, change, isListed);
-          if (!isListed) {
-            stagedDrafts.recordStaging(draft);
-          }
-          if (DraftWriter.dependsOnMain(change)) {
-            visibleMain.awaitStoredStateVisible();
-          }
-          return draft;
-        },
+        () -> writer.createDraft(caller, change, isListed),
         remoteWrite,
         Deadline.after(DraftWriter.computeTimeout(change)));
   }
@@ -136,11 +116,10 @@ final class StoreDrafts implements DraftService {
   public void updateDrafts(Caller caller, DraftUpdate update) {
     caller.checkCanWrite();
     router.routeRepeatable(
-        () ->
-            visibleMain.holdRejection(() -> {
-              updater.updateDrafts(caller, update);
-              return update;
-            }),
+        () -> {
+          updater.updateDrafts(caller, update);
+          return update;
+        },
         leader -> {
           leader.getDrafts().updateDrafts(caller, update);
           return update;

@@ -1,9 +1,11 @@
 package dev.piton.store;
 
 import dev.piton.api.Caller;
+import dev.piton.api.ClusterVersion;
 import dev.piton.api.Deadline;
 import dev.piton.api.ServiceCall;
 import dev.piton.api.ServiceRegistry;
+import dev.piton.model.PitonException;
 import dev.piton.store.replication.LeaderRouter;
 import dev.piton.store.replication.LogClient;
 
@@ -13,9 +15,11 @@ import dev.piton.store.replication.LogClient;
  */
 final class StoreServices {
   private final ServiceRegistry registry = new ServiceRegistry();
+  private final LogClient logClient;
   private final LeaderRouter router;
 
-  StoreServices(LeaderRouter router) {
+  StoreServices(LogClient logClient, LeaderRouter router) {
+    this.logClient = logClient;
     this.router = router;
   }
 
@@ -28,6 +32,9 @@ final class StoreServices {
       return registry.handleCall(caller, call);
     }
     caller.checkCanWrite();
+    // An earlier leader has no services.
+    logClient.requireClusterVersion(
+        ClusterVersion.V7, "method=" + PitonException.quoteValue(call.name()));
     return router.routeRepeatable(
         () -> registry.handleCall(caller, call),
         leader -> leader.callService(caller, call),

@@ -14,6 +14,7 @@ package dev.piton.store;
  * @param shedCount the requests that this replica rejected with OVERLOADED
  * @param fetchedObjectCount the objects served by {@code fetch}
  * @param feedObjectCount the objects served by {@code streamFeed}, over all readers
+ * @param clusterVersion the {@link dev.piton.api.ClusterVersion} that this replica knows
  */
 public record StoreStatus(
     boolean isReady,
@@ -28,4 +29,4 @@ public record StoreStatus(
     long shedCount,
     long fetchedObjectCount,
     long feedObjectCount,
-    int localRegionCount) {}
+    int clusterVersion) {}

@@ -5,10 +5,11 @@ import dev.piton.model.BlobId;
 import dev.piton.model.FileListId;
 import dev.piton.model.ObjectId;
 import dev.piton.model.PitonException;
+import dev.piton.store.entry.CollectCommand;
+import dev.piton.store.entry.Outcome;
 import dev.piton.store.land.Admission;
 import dev.piton.store.replication.LogClient;
 import dev.piton.store.replication.ProposalQueue;
-import dev.piton.store.replication.StoreCommand;
 import dev.piton.store.replication.StoreStateMachine;
 import dev.piton.store.storage.ReferenceIndex;
 import dev.piton.store.storage.Storage;
@@ -131,7 +132,7 @@ final class UploadCollector implements AutoCloseable {
   private OptionalInt attemptCollection(List<ObjectId> candidates, Instant cutoff) {
     updateReferences(); // Leaves little to index during the hold.
     List<ObjectId> garbage;
-    CompletableFuture<LogClient.Outcome> outcome;
+    CompletableFuture<Outcome> outcome;
     try (ProposalQueue.Hold hold = logClient.holdProposals(HOLD_TIMEOUT)) {
       if (!hold.awaitIdleLog()) {
         return OptionalInt.empty();
@@ -147,10 +148,10 @@ final class UploadCollector implements AutoCloseable {
       } else if (!hold.awaitIdleLog()) {
         return OptionalInt.empty();
       }
-      outcome = logClient.proposeEntry(new StoreCommand.Collect(index, garbage), null);
+      outcome = logClient.proposeEntry(new CollectCommand(index, garbage), null);
     }
     if (!Deadline.after(LogClient.COMMIT_TIMEOUT).awaitCompletion(outcome)
-        || outcome.join() != LogClient.Outcome.APPLIED) {
+        || outcome.join() != Outcome.APPLIED) {
       return OptionalInt.empty();
     }
     LOGGER.info("collected upload_count={} from before time={}", garbage.size(), cutoff);

@@ -21,7 +21,6 @@ import dev.piton.api.LandRequest;
 import dev.piton.api.Revision;
 import dev.piton.api.Scope;
 import dev.piton.api.SettledLandException;
-import dev.piton.consensus.ReplicatedLog;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
@@ -33,6 +32,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
@@ -158,22 +158,9 @@ class ChangeLifecycleTest extends ClusterTestBase {
     assertThat(listOpenIds()).containsExactly(rebased);
   }
 
-  private void upgradeFromRelease2() {
-    cluster.setLastVoterRelease(2);
+  @Test
+  void voterThatIsDownBeforeTheFirstDraftKeepsTheRulesInForce() {
     advanceMain();
-    cluster.setLastVoterRelease(ReplicatedLog.CURRENT_RELEASE);
-    waitUntil(() -> cluster.getCommittedEntries().getLast()[1] == 13);
-    store.commitEmptyEntry();
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void voterThatIsDownBeforeTheFirstDraftKeepsTheRulesInForce(boolean isUpgraded) {
-    if (isUpgraded) {
-      upgradeFromRelease2();
-    } else {
-      advanceMain();
-    }
     cluster.setLastVoterRelease(0);
 
     ChangesetId first = createDraft("f");
@@ -183,57 +170,25 @@ class ChangeLifecycleTest extends ClusterTestBase {
     assertThat(listOpenIds()).isEmpty();
   }
 
-  /** Release 0.2.0 can restore a backup whose database has applied the later types. */
   @Test
-  void voterOfAnEarlierReleaseGetsOnlyEntryTypesThatItKnows() {
-    upgradeFromRelease2();
-    cluster.setLastVoterRelease(2);
-    int entryCount = cluster.getCommittedEntries().size();
-
-    landDraft(store, createDraft("g"));
-
-    assertThat(cluster.getCommittedEntries().stream().skip(entryCount))
-        .map(entry -> (int) entry[1])
-        .containsSubsequence(2, 6)
-        .allMatch(type -> type <= 8);
-  }
-
-  /** The record of the later types is from a backup that release 0.2.0 has restored. */
-  @Test
-  void silentVoterCountsAsEarlierUntilTheUpgradedLogHasALaterType() throws IOException {
-    upgradeFromRelease2();
-    cluster.setLastVoterRelease(0);
-    cluster.getMachine(0).prepareFirstStart();
-    cluster.stopStore(0);
-    cluster.startStore(0);
-    Store leader = cluster.getStore(0);
-    int entryCount = cluster.getCommittedEntries().size();
-
-    landDraft(leader, leader.createDraft(ADMIN, createChange(GENESIS, writeText("g", "1"))));
-    assertThat(cluster.getCommittedEntries().stream().skip(entryCount))
-        .isNotEmpty()
-        .allMatch(entry -> entry[1] <= 8);
-
-    cluster.setLastVoterRelease(ReplicatedLog.CURRENT_RELEASE);
-    waitUntil(() -> cluster.getCommittedEntries().getLast()[1] == 13);
-    cluster.setLastVoterRelease(0);
-    leader.createDraft(ADMIN, createChange(GENESIS, writeText("h", "1")));
-    assertThat((int) cluster.getCommittedEntries().getLast()[1]).isGreaterThan(8);
-  }
-
-  @Test
-  void upgradeSupersedesDraftsThatEarlierEntryTypesLeftOpen() {
-    cluster.setChangeRulesSupported(false);
+  void upgradeSupersedesDraftsThatEarlierEntryTypesLeftOpen() throws IOException {
     ChangesetId first = createDraft("f");
     ChangesetId rebased = rebaseDraft(ADMIN, first, advanceMain());
-    assertFailsWith(ErrorCode.UNAVAILABLE, () -> abandonDraft(rebased));
     ChangesetId other = createDraft("g");
     landDraft(store, first);
+    Map<Integer, Integer> earlierTypes = Map.of(0x09, 0x02, 0x0a, 0x05, 0x0b, 0x06, 0x0c, 0x07);
+    List<byte[]> entries = cluster.getCommittedEntries();
+    cluster.close();
+    cluster = new FakeCluster(directory.resolve("earlier"), 3);
+    store = cluster.getStore(1);
+    cluster.stopStore(0); // It would repair the drafts at once.
+    for (byte[] entry : entries) {
+      entry[1] = earlierTypes.getOrDefault((int) entry[1], (int) entry[1]).byteValue();
+      cluster.proposeEntry(entry).join();
+    }
     assertThat(listOpenIds()).containsExactly(other, rebased);
-    assertThat(cluster.getCommittedEntries()).allMatch(entry -> entry[1] <= 8);
 
-    cluster.changeLeader(1, 0);
-    cluster.setChangeRulesSupported(true);
+    cluster.startTerm(1);
     waitUntil(() -> listOpenIds().equals(List.of(other)));
   }
 

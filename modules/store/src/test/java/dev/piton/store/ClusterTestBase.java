@@ -6,7 +6,8 @@ import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
-import dev.piton.store.replication.StoreCommand;
+import dev.piton.store.entry.BeginHistoryCommand;
+import dev.piton.store.entry.StoreCommand;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -46,7 +47,7 @@ abstract class ClusterTestBase {
     waitUntil(() ->
         cluster.getPendingCount() > pendingCount
             && !(StoreCommand.decode(cluster.getLastPendingEntry())
-                instanceof StoreCommand.BeginHistory));
+                instanceof BeginHistoryCommand));
     return result;
   }
 

@@ -29,7 +29,9 @@ import dev.piton.consensus.CommittedEntry;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.Limits;
-import dev.piton.store.replication.StoreCommand;
+import dev.piton.store.entry.AdvanceCommand;
+import dev.piton.store.entry.DraftCommand;
+import dev.piton.store.entry.StoreCommand;
 import dev.piton.store.replication.StoreCounters;
 import dev.piton.store.replication.StoreStateMachine;
 import dev.piton.store.storage.DraftRecords;
@@ -264,16 +266,16 @@ class DraftIndexTest extends ClusterTestBase {
           new CommittedEntry(
               entries.size() + 1,
               switch (entry) {
-                case StoreCommand.Advance advance ->
-                    new StoreCommand.Advance(
+                case AdvanceCommand advance ->
+                    new AdvanceCommand(
                             advance.expectedTip(),
                             advance.collectionCount(),
                             advance.lands(),
                             false,
                             false)
                         .encode();
-                case StoreCommand.Draft draft ->
-                    new StoreCommand.Draft(
+                case DraftCommand draft ->
+                    new DraftCommand(
                             draft.collectionCount(),
                             draft.changeset(),
                             draft.objects(),

@@ -37,7 +37,6 @@ final class FakeCluster implements AutoCloseable {
   private final List<PendingEntry> pendingEntries = new ArrayList<>();
   private final CompletableFuture<Throwable> fatalError = new CompletableFuture<>();
   private volatile int leaderIndex;
-  private volatile List<String> outdatedVoterIds = List.of();
   private volatile int lastVoterRelease = ReplicatedLog.CURRENT_RELEASE;
   volatile boolean isLogFull;
   private long term = 1;
@@ -97,14 +96,6 @@ final class FakeCluster implements AutoCloseable {
   /** The replica applies entries only when it takes a read index. */
   synchronized void delayReplica(int index) {
     replicas.get(index).isLagging = true;
-  }
-
-  void setOutdatedVoters(String... voterIds) {
-    outdatedVoterIds = List.of(voterIds);
-  }
-
-  void setChangeRulesSupported(boolean isSupported) {
-    setLastVoterRelease(isSupported ? ReplicatedLog.CURRENT_RELEASE : 0);
   }
 
   /** The release 0 means that the voter has not responded. */
@@ -301,11 +292,6 @@ final class FakeCluster implements AutoCloseable {
     @Override
     public boolean isLogFull() {
       return isLogFull;
-    }
-
-    @Override
-    public List<String> listOutdatedVoters() {
-      return outdatedVoterIds;
     }
 
     @Override

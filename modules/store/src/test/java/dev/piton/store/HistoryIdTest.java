@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class HistoryIdTest extends ClusterTestBase {
   @Test
   void restoreBeginsAHistoryDespiteAVoterThatNeverResponded() throws IOException {
-    cluster.setChangeRulesSupported(false);
+    cluster.setLastVoterRelease(0);
     cluster.stopStore(0);
     try (Storage storage =
         Storage.open(cluster.getDataDirectory(0), cluster.getFatalError()::complete)) {
@@ -26,6 +26,7 @@ class HistoryIdTest extends ClusterTestBase {
     cluster.getLeader().commitEmptyEntry();
 
     assertThat(cluster.getLeader().getHistoryId().restoreTimeMillis()).isPositive();
+    assertThat(cluster.getLeader().getStatus().clusterVersion()).isEqualTo(7);
   }
 
   @Test
@@ -41,6 +42,6 @@ class HistoryIdTest extends ClusterTestBase {
         .isEqualTo(id)
         .isNotIn(HistoryId.NONE, HistoryId.LEGACY);
     store.saveCheckpoint(directory.resolve("checkpoint"));
-    assertThat(CheckpointVersion.readVersion(directory.resolve("checkpoint"))).hasValue(4);
+    assertThat(CheckpointVersion.readVersion(directory.resolve("checkpoint"))).hasValue(5);
   }
 }

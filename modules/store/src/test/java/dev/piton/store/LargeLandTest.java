@@ -16,7 +16,8 @@ import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.FileChange;
-import dev.piton.store.replication.StoreCommand;
+import dev.piton.store.entry.AdvanceCommand;
+import dev.piton.store.entry.StoreCommand;
 import dev.piton.store.replication.TipPublication;
 import java.util.ArrayList;
 import java.util.List;
@@ -98,7 +99,7 @@ class LargeLandTest extends ClusterTestBase {
   @Test
   void landsOnBaseThatLeaderAppliesDuringPreparation() throws Exception {
     var _ = startHeldLand(createRequest(GENESIS, writeText("old", "old")));
-    var advance = (StoreCommand.Advance) StoreCommand.decode(cluster.getLastPendingEntry());
+    var advance = (AdvanceCommand) StoreCommand.decode(cluster.getLastPendingEntry());
     ChangesetId base = (ChangesetId) advance.lands().getFirst().changesets().getFirst().id();
     List<FileEdit> files = new ArrayList<>(List.of(createFiles("large", 300)));
     files.add(FileEdit.deleteFile("old"));
@@ -111,7 +112,7 @@ class LargeLandTest extends ClusterTestBase {
       Thread.ofPlatform().start(cluster::releaseProposals);
       waitUntil(() ->
           Thread.getAllStackTraces().keySet().stream()
-              .anyMatch(thread -> isRunningMethod(thread, "publishVisibleTip")));
+              .anyMatch(thread -> isRunningMethod(thread, "publishTip")));
       Thread lander = Thread.ofPlatform().start(land);
       waitUntil(() ->
           land.isDone()
@@ -129,8 +130,7 @@ class LargeLandTest extends ClusterTestBase {
   }
 
   private void assertLastLandIsStaged(int changesetCount) {
-    var advance =
-        (StoreCommand.Advance) StoreCommand.decode(cluster.getCommittedEntries().getLast());
+    var advance = (AdvanceCommand) StoreCommand.decode(cluster.getCommittedEntries().getLast());
     assertThat(advance.lands().getLast().stagedEdits()).hasSize(changesetCount);
   }
 

@@ -485,26 +485,6 @@ class ResolvedDraftTest extends ClusterTestBase {
     assertThat(listIds(DraftState.OPEN)).containsExactly(resolved, onto);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void leaderRejectsADelayedReplacementWithoutExpectations(boolean changesLeader) {
-    ChangesetId first = createDraft(GENESIS, "f");
-    ChangesetId delayed =
-        store.getDrafts().stageDraft(ADMIN, createChange(GENESIS, writeText("f", "second")));
-    ChangesetId last = amendDraft(first, writeText("f", "third"));
-    if (changesLeader) {
-      cluster.changeLeader(1, 0);
-    }
-    DraftUpdate publish =
-        new DraftUpdate.Publish(List.of(new DraftUpdate.Replacement(first, delayed)));
-
-    assertThatThrownBy(() -> store.getDrafts().updateDrafts(ADMIN, publish))
-        .hasMessageContaining("was staged");
-    assertThat(listIds(DraftState.OPEN)).containsExactly(last);
-    ChangesetId restaged = amendDraft(first, writeText("f", "fourth"));
-    assertThat(listIds(DraftState.OPEN)).containsExactly(restaged);
-  }
-
   @Test
   void watchNeverShowsADropMarkerAsOpen() {
     ChangesetId draft = createDraft(GENESIS, "f");

@@ -12,7 +12,7 @@ import dev.piton.model.ChangesetId;
 import dev.piton.model.Manifest;
 import dev.piton.model.ObjectKind;
 import dev.piton.model.StoredObject;
-import dev.piton.store.replication.StoreCommand;
+import dev.piton.store.entry.UploadCommand;
 import dev.piton.store.storage.StateComparison;
 import dev.piton.store.storage.UploadTable;
 import dev.piton.store.storage.WriteRetention;
@@ -134,7 +134,7 @@ class StateComparisonTest extends ClusterTestBase {
   void retainsNoExpiredUpload() throws IOException {
     long timeMillis = System.currentTimeMillis() - UploadTable.RETENTION.plusHours(1).toMillis();
     List<StoredObject> objects = List.of(StoredObject.create(ObjectKind.BLOB, new byte[1]));
-    cluster.proposeEntry(new StoreCommand.Upload(timeMillis, objects).encode()).join();
+    cluster.proposeEntry(new UploadCommand(timeMillis, objects).encode()).join();
     try (FakeCluster other = forkCluster()) {
       assertThat(Lands.collectUploads(other.getLeader(), Lands.advanceClock())).isEqualTo(1);
 

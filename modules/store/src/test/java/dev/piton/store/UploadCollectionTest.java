@@ -22,8 +22,8 @@ import dev.piton.model.ChangesetId;
 import dev.piton.model.Digest;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.Manifest;
+import dev.piton.store.entry.CollectCommand;
 import dev.piton.store.replication.LogClient;
-import dev.piton.store.replication.StoreCommand;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -93,7 +93,7 @@ class UploadCollectionTest extends ClusterTestBase {
   void keepsUploadThatIsRepeatedAheadOfCollection() {
     BlobId blob = uploadBlob(store, CONTENT);
     // The entry of a collector that missed the upload in flight.
-    var collect = new StoreCommand.Collect(cluster.getMachine(0).getAppliedIndex(), List.of(blob));
+    var collect = new CollectCommand(cluster.getMachine(0).getAppliedIndex(), List.of(blob));
     var _ = startHeld(() -> uploadBlob(store, CONTENT));
     CompletableFuture<Long> commit = cluster.proposeEntry(collect.encode());
 

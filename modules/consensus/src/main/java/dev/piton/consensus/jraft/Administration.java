@@ -162,10 +162,26 @@ final class Administration {
             throw new ConsensusException(
                 Reason.INVALID_REQUEST, voter + " differs from that node's configured address");
           }
+          if (!member) {
+            checkRelease(voter.nodeId());
+          }
           PeerId peerId = PeerIds.toPeerId(voter.nodeId());
           changeMembership(
               member ? null : done -> raftNode.node.addPeer(peerId, done), voter.nodeId());
         });
+  }
+
+  /** A store that starts later than this check stops at the log instead, and fails its catch-up. */
+  private void checkRelease(String nodeId) {
+    int minRelease = raftNode.getMinPeerRelease();
+    int release =
+        prober.apply(nodeId).thenApply(PeerState::release).exceptionally(_ -> minRelease).join();
+    if (release < minRelease) {
+      throw new ConsensusException(
+          Reason.INVALID_REQUEST,
+          "nodeId=%s runs release 0.%d.0, but cluster_version=%d; upgrade it first"
+              .formatted(nodeId, release, minRelease));
+    }
   }
 
   CompletableFuture<Void> removeVoter(String nodeId) {

@@ -178,14 +178,8 @@ final class RaftNode implements GatedReplica {
     Priorities.setPriority(node.getServerId(), ElectionPriority.Disabled);
   }
 
-  @Override
-  public boolean isUpgradeRecordConfirmed() {
-    return machine.isUpgradeRecordConfirmed();
-  }
-
-  @Override
-  public void confirmUpgradeRecord() {
-    machine.confirmUpgradeRecord();
+  int getMinPeerRelease() {
+    return machine.getMinPeerRelease();
   }
 
   void forbidCandidacy() {

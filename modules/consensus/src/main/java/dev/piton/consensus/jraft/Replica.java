@@ -32,7 +32,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -85,9 +84,7 @@ public final class Replica implements ReplicatedLog {
       throws IOException {
     RaftNodeOptions.setLibraryDefaults();
     SuspendSignal.initializeLibrary();
-    if (ReplicaStorage.isFirstStart(options.dataDirectory())) {
-      machine.prepareFirstStart();
-    }
+
     var lifecycle = new Lifecycle();
     var storage = new ReplicaStorage(options, RaftEntry::decode, lifecycle::reportFatalError);
     Replica replica;
@@ -408,18 +405,9 @@ public final class Replica implements ReplicatedLog {
   }
 
   @Override
-  public List<String> listOutdatedVoters() {
-    return listVotersByRelease(reported -> reported == 1);
-  }
-
-  @Override
   public List<String> listVotersBeforeRelease(int release) {
-    return listVotersByRelease(reported -> reported < release);
-  }
-
-  private List<String> listVotersByRelease(IntPredicate filter) {
     return storage.getMembership().getAllVoterIds().stream()
-        .filter(nodeId -> filter.test(gate.getRelease(nodeId)))
+        .filter(nodeId -> gate.getRelease(nodeId) < release)
         .toList();
   }
 

@@ -1,6 +1,5 @@
 package dev.piton.consensus.recovery;
 
-import dev.piton.consensus.ReplicatedStateMachine;
 import java.io.IOException;
 
 /** What the {@link RecoveryGate} needs from the Raft node. Thread-safe. */
@@ -9,11 +8,6 @@ public interface GatedReplica {
 
   /** Durably raises the term to at least {@code term}, and spends that term's vote. */
   void forfeitVote(long term) throws IOException;
-
-  /** See {@link ReplicatedStateMachine#isUpgradeRecordConfirmed}. */
-  boolean isUpgradeRecordConfirmed();
-
-  void confirmUpgradeRecord();
 
   /** Lets the node start elections, which it cannot do at first. */
   void allowCandidacy();

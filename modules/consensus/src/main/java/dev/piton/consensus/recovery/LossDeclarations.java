@@ -63,10 +63,10 @@ final class LossDeclarations {
   }
 
   private static List<String> readSet(DataInputStream input) throws IOException {
-    return input.available() == 0 ? List.of() : RecordCodec.readList(input, input::readUTF);
+    return RecordCodec.readList(input, input::readUTF);
   }
 
-  /** Durably records that {@code peerId} runs, and its declarations, if {@code input} has them. */
+  /** Durably records that {@code peerId} runs, and its declarations in {@code input}. */
   void recordContact(String peerId, DataInputStream input) throws IOException {
     recordContact(peerId, readSet(input), readSet(input));
   }

@@ -57,48 +57,23 @@ public record PeerState(
     });
   }
 
-  static PeerState decode(byte[] bytes) throws IOException {
-    return readFrom(RecordCodec.openInput(bytes));
-  }
-
-  /**
-   * The fields after {@code timeMillis} are optional, so that stores can upgrade one at a time.
-   * {@link LossDeclarations} follow in a response, so a release after 0.3.0 must add its fields
-   * behind those.
-   */
+  /** Peers read these fields by position, so a new one goes at the end of the whole response. */
   static PeerState readFrom(DataInputStream input) throws IOException {
-    long term = input.readLong();
-    var lastPosition = new LogPosition(input.readLong(), input.readLong());
-    long appliedIndex = input.readLong();
-    var membership =
+    return new PeerState(
+        input.readLong(),
+        new LogPosition(input.readLong(), input.readLong()),
+        input.readLong(),
         new RaftConfiguration(
             RecordCodec.readList(input, input::readUTF),
-            RecordCodec.readList(input, input::readUTF));
-    boolean recovered = input.readBoolean();
-    boolean leader = input.readBoolean();
-    long timeMillis = input.readLong();
-    LogPosition syncedPosition = lastPosition;
-    List<String> configuredIds = List.of();
-    int release = 1;
-    if (input.available() > 0) {
-      syncedPosition = new LogPosition(input.readLong(), input.readLong());
-      configuredIds = RecordCodec.readList(input, input::readUTF);
-      release = input.available() > 0 ? input.readInt() : 2;
-    }
-    return new PeerState(
-        term,
-        lastPosition,
-        appliedIndex,
-        membership,
-        recovered,
-        leader,
-        timeMillis,
-        syncedPosition,
-        configuredIds,
-        release,
-        release >= 3
-            ? new StateHistory.Sample(input.readLong(), input.readUTF())
-            : StateHistory.Sample.EMPTY,
-        release >= 3 && input.readBoolean());
+            RecordCodec.readList(input, input::readUTF)),
+        input.readBoolean(),
+        input.readBoolean(),
+        input.readLong(),
+        new LogPosition(input.readLong(), input.readLong()),
+        RecordCodec.readList(input, input::readUTF),
+        // Release 0.6.0 reports 4. The response of an earlier one is too short to be accepted.
+        Math.max(input.readInt(), 6),
+        new StateHistory.Sample(input.readLong(), input.readUTF()),
+        input.readBoolean());
   }
 }

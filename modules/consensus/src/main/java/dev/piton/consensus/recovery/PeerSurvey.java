@@ -2,6 +2,7 @@ package dev.piton.consensus.recovery;
 
 import dev.piton.consensus.ReplicatedLogOptions;
 import dev.piton.consensus.Voter;
+import dev.piton.consensus.storage.RecordCodec;
 import dev.piton.consensus.transport.AddressBook;
 import dev.piton.consensus.transport.Incarnations;
 import dev.piton.consensus.transport.MessageType;
@@ -30,7 +31,7 @@ public final class PeerSurvey {
     for (var response :
         callPeers(options, MessageType.PROBE, Prober.encodeAnonymousRequest(), Prober.TIMEOUT)
             .entrySet()) {
-      states.put(response.getKey(), PeerState.decode(response.getValue()));
+      states.put(response.getKey(), PeerState.readFrom(RecordCodec.openInput(response.getValue())));
     }
     return states;
   }

@@ -2,7 +2,9 @@ package dev.piton.consensus.recovery;
 
 import dev.piton.consensus.storage.RecordCodec;
 import dev.piton.consensus.transport.MessageType;
+import dev.piton.consensus.transport.OutdatedPeerException;
 import dev.piton.consensus.transport.TransportClient;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -12,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,26 +25,26 @@ final class Prober {
   private static final Duration STRAGGLER_TIMEOUT = Duration.ofMillis(250);
 
   private final String nodeId;
-  private final GatedReplica replica;
+
   private final LossDeclarations declarations;
   private final TransportClient client;
   private final PeerClocks clocks;
   private final DivergenceDetector divergence;
   private final Set<String> unreachablePeerIds = ConcurrentHashMap.newKeySet();
+  private final Set<String> outdatedPeerIds = ConcurrentHashMap.newKeySet();
   private final Map<String, Integer> releases = new ConcurrentHashMap<>();
   private final Map<String, Boolean> logMarkers = new ConcurrentHashMap<>();
   private volatile boolean starting = true;
 
   Prober(
       String nodeId,
-      GatedReplica replica,
       TransportClient client,
       PeerClocks clocks,
       LossDeclarations declarations,
       DivergenceDetector divergence,
       boolean hasLogMarker) {
     this.nodeId = nodeId;
-    this.replica = replica;
+
     this.declarations = declarations;
     this.clocks = clocks;
     this.divergence = divergence;
@@ -66,23 +69,36 @@ final class Prober {
     long startNanos = System.nanoTime();
     return client
         .callPeer(peerId, MessageType.PROBE, request, TIMEOUT)
-        .whenComplete((_, error) -> {
-          if (error == null && unreachablePeerIds.remove(peerId)) {
-            LOG.info("Raft peerId={} is reachable", peerId);
-          } else if (error != null && unreachablePeerIds.add(peerId)) {
-            LOG.info("Raft peerId={} is unreachable: {}", peerId, error.getMessage());
-          }
-        })
         .thenApply(response -> {
           PeerState state = receiveResponse(peerId, response);
           clocks.recordSample(peerId, state.timeMillis(), startNanos, System.nanoTime());
           releases.put(peerId, state.release());
           divergence.recordSample(peerId, state.sample());
           return state;
-        });
+        })
+        .whenComplete((_, error) -> recordReachability(peerId, error));
   }
 
-  /** Returns the release in the last response of {@code peerId}, or 0 if it has not responded. */
+  private void recordReachability(String peerId, @Nullable Throwable error) {
+    if (error == null) {
+      if (unreachablePeerIds.remove(peerId)) {
+        LOG.info("Raft peerId={} is reachable", peerId);
+      }
+      outdatedPeerIds.remove(peerId);
+      return;
+    }
+    releases.remove(peerId); // It may return with another release.
+    if (unreachablePeerIds.add(peerId)) {
+      LOG.info("Raft peerId={} is unreachable: {}", peerId, error.getMessage());
+    }
+    for (Throwable cause = error; cause != null; cause = cause.getCause()) {
+      if (cause instanceof OutdatedPeerException && outdatedPeerIds.add(peerId)) {
+        LOG.error("{}", cause.getMessage());
+      }
+    }
+  }
+
+  /** Returns the release in the last response of {@code peerId}, or 0 if its last probe failed. */
   int getRelease(String peerId) {
     return releases.getOrDefault(peerId, 0);
   }
@@ -92,9 +108,7 @@ final class Prober {
     return logMarkers.getOrDefault(storeId, false);
   }
 
-  /**
-   * Returns the request's {@code responderIds}. Those of releases before 0.3.0 have nothing else.
-   */
+  /** Returns the request's {@code responderIds}. An anonymous one has nothing else. */
   Set<String> receiveRequest(byte[] request) throws IOException {
     var input = RecordCodec.openInput(request);
     Set<String> responderIds = Set.copyOf(RecordCodec.readList(input, input::readUTF));
@@ -136,7 +150,7 @@ final class Prober {
       client.getIncarnations().writeTo(output);
       declarations.writeTo(output);
       output.writeBoolean(hasLogMarker(nodeId));
-      output.writeBoolean(replica.isUpgradeRecordConfirmed());
+      output.writeBoolean(true); // To release 0.6.0: no voter runs an earlier release.
     });
   }
 
@@ -144,17 +158,12 @@ final class Prober {
     try {
       var input = RecordCodec.openInput(response);
       PeerState state = PeerState.readFrom(input);
-      if (state.release() >= 3) {
-        client.getIncarnations().mergeFrom(input);
-      }
+      client.getIncarnations().mergeFrom(input);
       declarations.recordContact(peerId, input);
-      // A response of a release before 0.6.0 ends here.
-      logMarkers.put(peerId, input.available() > 0 && input.readBoolean());
-      // Releases 0.3.0 to 0.5.0 always rely on the record.
-      if (input.available() > 0 ? input.readBoolean() : state.release() >= 3) {
-        replica.confirmUpgradeRecord();
-      }
+      logMarkers.put(peerId, input.readBoolean());
       return state;
+    } catch (EOFException e) {
+      throw new UncheckedIOException(new OutdatedPeerException(peerId, e));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -99,13 +99,7 @@ public final class RecoveryGate {
         new Contacts(options.dataDirectory().resolve("contacted"), client, declarations);
     this.prober =
         new Prober(
-            options.nodeId(),
-            replica,
-            client,
-            clocks,
-            declarations,
-            divergence,
-            marker.existedAtStart());
+            options.nodeId(), client, clocks, declarations, divergence, marker.existedAtStart());
   }
 
   /** Returns whether the replica may process Raft messages: the probing phase is over. */
@@ -155,7 +149,7 @@ public final class RecoveryGate {
     return clocks.findLatestTime(voterIds, System.currentTimeMillis(), System.nanoTime());
   }
 
-  /** Returns the release that {@code nodeId} last reported, or 0 if it has not responded. */
+  /** Returns the release that {@code nodeId} last reported, or 0 if its last probe failed. */
   public int getRelease(String nodeId) {
     return nodeId.equals(options.nodeId())
         ? ReplicatedLog.CURRENT_RELEASE

@@ -234,14 +234,6 @@ public final class ReplicaStorage implements AutoCloseable {
         && Files.notExists(directory.resolve(INCOMPLETE_MARKER_NAME));
   }
 
-  /** Returns whether {@code directory} is new, or has format version 1. */
-  public static boolean isFirstStart(Path directory) throws IOException {
-    Path file = directory.resolve("identity");
-    return Files.notExists(file)
-        ? Files.notExists(directory.resolve("log"))
-        : RecordCodec.openInput(ChecksummedFile.read(file)).readInt() == 1;
-  }
-
   /** Records that this replica has caught up as a voter. */
   public synchronized void markComplete() throws IOException {
     if (!lockFile.isOpen()) {

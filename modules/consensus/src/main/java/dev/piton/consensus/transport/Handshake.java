@@ -3,6 +3,7 @@ package dev.piton.consensus.transport;
 import dev.piton.consensus.Voter;
 import dev.piton.consensus.storage.RecordCodec;
 import dev.piton.consensus.transport.FrameChannel.Frame;
+import java.io.EOFException;
 import java.io.IOException;
 import java.util.List;
 
@@ -10,7 +11,7 @@ import java.util.List;
  * The first frame in each direction of a connection.
  *
  * @param addresses every voter address that the sender knows
- * @param processId the sender's. It and the table are absent before release 0.3.0
+ * @param processId the sender's.
  */
 record Handshake(
     String senderId,
@@ -40,13 +41,19 @@ record Handshake(
     if (frame.type() != MessageType.HANDSHAKE || version != PROTOCOL_VERSION) {
       throw new IOException("protocolVersion=" + version + ", expected " + PROTOCOL_VERSION);
     }
-    var handshake =
-        new Handshake(
-            input.readUTF(),
-            input.readUTF(),
-            AddressBook.readAddresses(input),
-            input.available() > 0 ? input.readLong() : Incarnations.UNKNOWN_PROCESS_ID,
-            input.available() > 0 ? Incarnations.readTable(input) : List.of());
+    String senderId = input.readUTF();
+    Handshake handshake;
+    try {
+      handshake =
+          new Handshake(
+              senderId,
+              input.readUTF(),
+              AddressBook.readAddresses(input),
+              input.readLong(),
+              Incarnations.readTable(input));
+    } catch (EOFException e) {
+      throw new OutdatedPeerException(senderId, e);
+    }
     if (!handshake.receiverId.equals(nodeId)) {
       throw new IOException(
           "peerId=%s expects nodeId=%s at the address of nodeId=%s"

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * id would have a vote each, so two majorities need not intersect. Thread-safe.
  */
 public final class Incarnations {
-  /** The process id of a release before 0.3.0. Any registration of its node id supersedes it. */
+  /** No process has this id. */
   static final long UNKNOWN_PROCESS_ID = 0;
 
   private static final Comparator<Incarnation> ORDER =
@@ -110,13 +110,10 @@ public final class Incarnations {
     return requestLocks.computeIfAbsent(peerId, _ -> new ReentrantReadWriteLock());
   }
 
-  /**
-   * A process registers through probes, and stops once one shows that it is superseded. That of a
-   * release before 0.3.0 does neither, so its probes are rejected too.
-   */
+  /** A process registers through probes, and stops once one shows that it is superseded. */
   void checkCurrent(MessageType type, String peerId, long peerProcessId) throws IOException {
     if (type != MessageType.READ_RECORD
-        && (type != MessageType.PROBE || peerProcessId == UNKNOWN_PROCESS_ID)
+        && type != MessageType.PROBE
         && !isCurrent(peerId, peerProcessId)) {
       throw new IOException("another process has registered as peerId=" + peerId);
     }

@@ -1,6 +1,5 @@
 package dev.piton.consensus.transport;
 
-import static dev.piton.consensus.transport.Incarnations.UNKNOWN_PROCESS_ID;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -14,19 +13,19 @@ class IncarnationsTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @EnumSource(names = {"PROBE", "REQUEST_VOTE", "APPEND_ENTRIES"})
-  void rejectsProcessOfEarlierReleaseOnceItsNameIsRegistered(MessageType type) throws IOException {
+  @EnumSource(names = {"REQUEST_VOTE", "APPEND_ENTRIES"})
+  void rejectsEarlierProcessOnceItsNameIsRegistered(MessageType type) throws IOException {
     Path file = directory.resolve("incarnations");
     var incarnations = new Incarnations("a", file, _ -> {});
-    incarnations.checkCurrent(type, "b", UNKNOWN_PROCESS_ID);
+    incarnations.checkCurrent(type, "b", 5);
 
     incarnations.mergeTable(List.of(new Incarnations.Incarnation("b", 1, 7)));
     incarnations.confirmRegistration("b");
 
     var restarted = new Incarnations("a", file, _ -> {});
-    assertThatThrownBy(() -> restarted.checkCurrent(type, "b", UNKNOWN_PROCESS_ID))
+    assertThatThrownBy(() -> restarted.checkCurrent(type, "b", 5))
         .hasMessageContaining("another process has registered as peerId=b");
     restarted.checkCurrent(type, "b", 7);
-    restarted.checkCurrent(type, "c", UNKNOWN_PROCESS_ID);
+    restarted.checkCurrent(type, "c", 5);
   }
 }

@@ -12,7 +12,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -98,11 +97,10 @@ final class DiscardRule {
         .orElse(List.of());
   }
 
-  /** A release before 0.3.0 does not report it, but is ready only after it has caught up. */
   static boolean hasCompleteState(NodeStatus peer) {
     LogStatus log = peer.raft();
     return log != null
-        && Objects.requireNonNullElse(log.hasCompleteState(), peer.ready())
+        && Boolean.TRUE.equals(log.hasCompleteState())
         && (log.differingPeerIds() == null || log.differingPeerIds().isEmpty());
   }
 

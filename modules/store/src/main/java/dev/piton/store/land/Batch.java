@@ -4,8 +4,9 @@ import dev.piton.api.Tip;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.PitonException;
 import dev.piton.model.StoredObject;
+import dev.piton.store.entry.AdvanceCommand;
+import dev.piton.store.entry.Outcome;
 import dev.piton.store.replication.LogClient;
-import dev.piton.store.replication.StoreCommand;
 import dev.piton.store.storage.DerivedTrees;
 import dev.piton.store.storage.DerivedTrees.StagedEdit;
 import java.util.ArrayList;
@@ -20,10 +21,10 @@ final class Batch {
 
   private final ChangesetId expectedTip;
   private final DerivedTrees trees;
-  private final List<StoreCommand.Land> entryLands = new ArrayList<>();
+  private final List<AdvanceCommand.Land> entryLands = new ArrayList<>();
   private final List<QueuedLand> lands = new ArrayList<>();
   private final List<Tip> landedTips = new ArrayList<>();
-  private final CompletableFuture<LogClient.Outcome> outcome = new CompletableFuture<>();
+  private final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
   private long sizeBytes;
   private long fileCount;
   private boolean hasDrafts;
@@ -38,7 +39,7 @@ final class Batch {
     return trees;
   }
 
-  CompletableFuture<LogClient.Outcome> getOutcome() {
+  CompletableFuture<Outcome> getOutcome() {
     return outcome;
   }
 
@@ -60,7 +61,7 @@ final class Batch {
       QueuedLand queued, List<StoredObject> changesets, List<StagedEdit> stagedEdits, Tip tip) {
     List<StoredObject> objects = queued.land().objects();
     entryLands.add(
-        new StoreCommand.Land(
+        new AdvanceCommand.Land(
             queued.key(), queued.fingerprint(), changesets, objects, stagedEdits));
     lands.add(queued);
     hasDrafts |= queued.land().commits().getFirst().description().draft() != null;
@@ -75,23 +76,18 @@ final class Batch {
     trees.finishEditing();
     OptionalLong checkedTerm =
         lands.stream().flatMapToLong(land -> land.checkedTerm().stream()).min();
-    boolean indexesDrafts = hasDrafts && logClient.listOutdatedVoters().isEmpty();
+
     var _ =
         logClient
             .proposeEntry(
                 checkedTerm.isPresent() ? checkedTerm : logClient.getLeaderTerm(),
-                new StoreCommand.Advance(
-                    expectedTip,
-                    collectionCount,
-                    entryLands,
-                    indexesDrafts,
-                    indexesDrafts && logClient.canUseChangeRules()),
+                new AdvanceCommand(expectedTip, collectionCount, entryLands, hasDrafts, hasDrafts),
                 trees)
             // Waking every waiting request is kept off the apply thread.
             .thenAcceptAsync(this::completeLands, Thread::startVirtualThread);
   }
 
-  void completeLands(LogClient.Outcome result) {
+  void completeLands(Outcome result) {
     outcome.complete(result);
     for (int index = 0; index < lands.size(); index++) {
       lands

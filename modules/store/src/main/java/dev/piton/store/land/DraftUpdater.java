@@ -11,8 +11,9 @@ import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.Limits;
 import dev.piton.model.PitonException;
+import dev.piton.store.entry.Outcome;
+import dev.piton.store.entry.UpdateDraftsCommand;
 import dev.piton.store.replication.LogClient;
-import dev.piton.store.replication.StoreCommand;
 import dev.piton.store.storage.ChangeRules;
 import dev.piton.store.storage.DraftIndex;
 import dev.piton.store.storage.ObjectTable;
@@ -135,12 +136,6 @@ public final class DraftUpdater {
 
   private void commitUpdate(Caller caller, DraftUpdate update) {
     checkUpdate(update);
-    logClient.checkVotersUpgraded();
-    boolean usesChangeRules = logClient.canUseChangeRules();
-    if (!usesChangeRules && needsChangeRules(update)) {
-      throw PitonException.unavailable(
-          "every store must be upgraded before this draft is rebased or abandoned");
-    }
     List<ChangesetId> drafts =
         switch (update) {
           case DraftUpdate.Abandon(ChangesetId draft) -> List.of(draft);
@@ -149,13 +144,12 @@ public final class DraftUpdater {
     Runnable release =
         landLocks.acquireLock(
             Set.of(), index.readChanges(drafts), Deadline.after(LogClient.LEADER_TIMEOUT));
-    CompletableFuture<LogClient.Outcome> outcome;
+    CompletableFuture<Outcome> outcome;
     try {
       outcome =
           update instanceof DraftUpdate.Publish publish
-              ? proposePublish(caller, publish, usesChangeRules)
-              : logClient.proposeEntry(
-                  new StoreCommand.UpdateDrafts(update, usesChangeRules), null);
+              ? proposePublish(caller, publish)
+              : logClient.proposeEntry(new UpdateDraftsCommand(update, true), null);
     } catch (RuntimeException e) {
       release.run();
       throw e;
@@ -164,8 +158,7 @@ public final class DraftUpdater {
   }
 
   /** The lock lasts as long as the proposal, which can outlast its request. */
-  private CompletableFuture<LogClient.Outcome> proposePublish(
-      Caller caller, DraftUpdate.Publish publish, boolean usesChangeRules) {
+  private CompletableFuture<Outcome> proposePublish(Caller caller, DraftUpdate.Publish publish) {
     Set<ChangesetId> updatedChanges = index.readChanges(publish.listSources());
     Runnable release =
         locks.acquireLock(
@@ -180,10 +173,7 @@ public final class DraftUpdater {
       OptionalLong term = logClient.getLeaderTerm();
       checkPublication(caller, publish);
       return logClient
-          .proposeEntry(
-              term,
-              new StoreCommand.UpdateDrafts(publish.withoutExpectations(), usesChangeRules),
-              null)
+          .proposeEntry(term, new UpdateDraftsCommand(publish.withoutExpectations(), true), null)
           .whenComplete((_, _) -> release.run());
     } catch (RuntimeException e) {
       release.run();
@@ -207,17 +197,5 @@ public final class DraftUpdater {
       }
     }
     publicationCheck.accept(caller, publish);
-  }
-
-  /**
-   * Returns whether the earlier entry type would leave a draft of {@code update} open or landable.
-   */
-  private boolean needsChangeRules(DraftUpdate update) {
-    return switch (update) {
-      case DraftUpdate.Abandon(ChangesetId draft) ->
-          !Set.copyOf(index.listWithdrawnRows(draft, objects))
-              .containsAll(rules.listWithdrawnRows(draft));
-      case DraftUpdate.Publish publish -> !publish.droppedDrafts().isEmpty();
-    };
   }
 }

@@ -20,8 +20,9 @@ import dev.piton.model.Text;
 import dev.piton.model.TreeEditor;
 import dev.piton.model.TreeId;
 import dev.piton.query.read.DraftStack;
+import dev.piton.store.entry.DraftCommand;
+import dev.piton.store.entry.StoreCommand;
 import dev.piton.store.replication.LogClient;
-import dev.piton.store.replication.StoreCommand;
 import dev.piton.store.storage.DerivedTrees;
 import dev.piton.store.storage.DraftIndex;
 import dev.piton.store.storage.Storage;
@@ -47,7 +48,7 @@ public final class DraftWriter {
   }
 
   /** Returns whether accepting {@code change} can depend on main beyond its base. */
-  public static boolean dependsOnMain(Change change) {
+  private static boolean dependsOnMain(Change change) {
     return change.requireUnchanged().stream().anyMatch(WriteRules::hasPatternSyntax);
   }
 
@@ -58,9 +59,7 @@ public final class DraftWriter {
 
   public ChangesetId createDraft(Caller caller, Change change, boolean isListed) {
     change.files().forEach(edit -> caller.checkCanDraft(edit.path()));
-    if (!isListed) {
-      logClient.checkVotersUpgraded();
-    }
+
     long weight = ChangeSize.measureChange(change).getWeight();
     Runnable release = admission.admitWrite(weight);
     try {
@@ -115,8 +114,6 @@ public final class DraftWriter {
     Text message = Text.create(change.message(), staging);
     Text requiredPaths = Text.fromPaths(change.listRequiredPaths(files), staging);
     FileList fileList = FileListWriter.writeFiles(files, staging);
-    boolean usesChangeRules = logClient.canUseChangeRules();
-    // The earlier type of a publication mishandles a staged draft whose key is taken.
     Changeset changeset =
         StoredDraftKeys.addKey(
             new Changeset(
@@ -133,7 +130,7 @@ public final class DraftWriter {
                     requiredPaths,
                     Map.of()),
                 fileList),
-            isListed || usesChangeRules ? caller.draftKey() : null);
+            caller.draftKey());
     if (storage.getDrafts().findKeyHolder(changeset) != null) {
       // A deposed leader may not know that the draft was abandoned.
       logClient.awaitReadIndex();
@@ -141,13 +138,13 @@ public final class DraftWriter {
     }
     StoredObject draft = changeset.toObject();
     StoreCommand entry =
-        new StoreCommand.Draft(
+        new DraftCommand(
             collectionCount,
             draft,
             staging.commitBulk(PreparedLand.MAX_OBJECT_BYTES),
             hasStagedTrees,
             isListed,
-            usesChangeRules);
+            true);
     LogClient.awaitApplied(logClient.proposeEntry(entry, trees), Admission.computeTimeout(weight));
     return Objects.requireNonNullElse(findKeyHolder(changeset), (ChangesetId) draft.id());
   }

@@ -1,7 +1,5 @@
 package dev.piton.store.land;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.piton.api.Caller;
 import dev.piton.api.Deadline;
 import dev.piton.api.LandRejections;
@@ -12,7 +10,6 @@ import dev.piton.model.PitonException;
 import dev.piton.store.replication.LeaderRouter;
 import dev.piton.store.replication.LogClient;
 import dev.piton.store.replication.StoreCounters;
-import dev.piton.store.replication.VisibleMain;
 import dev.piton.store.storage.Storage;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -20,7 +17,7 @@ import java.util.function.Supplier;
 /** Lands a request from any replica, and repeats it across a change of leader. Thread-safe. */
 public final class ReplicaLander implements AutoCloseable {
   private final LeaderRouter router;
-  private final VisibleMain visibleMain;
+
   private final LogClient logClient;
   private final LandWeigher weigher;
   private final LeaderLander leaderLander;
@@ -29,13 +26,12 @@ public final class ReplicaLander implements AutoCloseable {
       Storage storage,
       LogClient logClient,
       LeaderRouter router,
-      VisibleMain visibleMain,
       Uploader uploader,
       Admission admission,
       ChangeLocks changeLocks,
       StoreCounters counters) {
     this.router = router;
-    this.visibleMain = visibleMain;
+
     this.logClient = logClient;
     this.weigher = new LandWeigher(storage.getObjects());
     LandPreparer preparer = new LandPreparer(storage, logClient, uploader);
@@ -77,24 +73,15 @@ public final class ReplicaLander implements AutoCloseable {
     return weigher.computeWeight(request);
   }
 
-  /** Holds the result until every later read includes what it reveals of main. */
   private LandResult landAsLeader(
       Caller caller, LandRequest request, long weight, Deadline deadline) {
     LandResult result =
-        visibleMain.holdRejection(
-            () -> leaderLander.land(caller, request, confirmWeight(request, weight), deadline));
+        leaderLander.land(caller, request, confirmWeight(request, weight), deadline);
     if (request instanceof LandRequest.OfDraft && result instanceof LandResult.Conflict conflict) {
       // These paths outlast the admission, and were not part of the request.
       conflict.paths().forEach(RequestContext.getCurrent()::addParsedPath);
     }
-    try {
-      if (!(result instanceof LandResult.Unknown)) {
-        visibleMain.awaitStoredStateAcknowledgeable();
-      }
-      return result;
-    } catch (PitonException e) {
-      return new LandResult.Unknown(requireNonNull(e.getMessage()));
-    }
+    return result;
   }
 
   private static LandResult runAttempt(Supplier<LandResult> attempt, AtomicInteger unsettledCount) {

@@ -10,6 +10,7 @@ import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
 import dev.piton.model.TreeId;
 import dev.piton.model.TreeSource;
+import dev.piton.store.entry.Outcome;
 import dev.piton.store.replication.LogClient;
 import dev.piton.store.storage.DerivedTrees;
 import dev.piton.store.storage.DerivedTrees.StagedEdit;
@@ -102,7 +103,7 @@ final class Sequencer implements AutoCloseable {
             || batchesInFlight.size() >= MAX_BATCHES_IN_FLIGHT
             || batchesInFlight.getFirst().getOutcome().isDone())) {
       try {
-        hasFailed |= batchesInFlight.removeFirst().getOutcome().get() != LogClient.Outcome.APPLIED;
+        hasFailed |= batchesInFlight.removeFirst().getOutcome().get() != Outcome.APPLIED;
       } catch (ExecutionException e) {
         throw new IllegalStateException("the outcome of a batch cannot fail", e);
       }

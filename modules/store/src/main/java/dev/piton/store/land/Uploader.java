@@ -11,8 +11,9 @@ import dev.piton.model.FileListId;
 import dev.piton.model.Limits;
 import dev.piton.model.PitonException;
 import dev.piton.model.StoredObject;
+import dev.piton.store.entry.Outcome;
+import dev.piton.store.entry.UploadCommand;
 import dev.piton.store.replication.LogClient;
-import dev.piton.store.replication.StoreCommand;
 import dev.piton.store.replication.StoreCounters;
 import java.io.IOException;
 import java.io.InputStream;
@@ -123,7 +124,7 @@ public final class Uploader {
    * wrong id never becomes visible. Not thread-safe.
    */
   final class Staging implements Consumer<StoredObject> {
-    private final Deque<CompletableFuture<LogClient.Outcome>> proposals = new ArrayDeque<>();
+    private final Deque<CompletableFuture<Outcome>> proposals = new ArrayDeque<>();
     private List<StoredObject> objects = new ArrayList<>();
     private int sizeBytes;
     private Deadline pacingDeadline = Deadline.after(Duration.ZERO);
@@ -183,7 +184,7 @@ public final class Uploader {
       proposals.add(
           logClient
               .proposeEntry(
-                  new StoreCommand.Upload(logClient.readUploadTime().toEpochMilli(), objects), null)
+                  new UploadCommand(logClient.readUploadTime().toEpochMilli(), objects), null)
               .whenComplete((_, _) -> window.release(entryBytes)));
       objects = new ArrayList<>();
       sizeBytes = 0;

@@ -8,7 +8,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
-/** The tips that this replica has applied. One thread publishes; any thread reads. */
+/** The tips that this replica has applied. Thread-safe; reads take no lock. */
 public final class AppliedTips {
   private static final int RECENT_TIP_COUNT = 16;
 
@@ -45,7 +45,7 @@ public final class AppliedTips {
         : OptionalLong.empty();
   }
 
-  void publishTip(Tip tip) {
+  synchronized void publishTip(Tip tip) {
     recentSequences.set(nextIndex, tip.sequence());
     nextIndex = (nextIndex + 1) % RECENT_TIP_COUNT;
     State previous = state;

@@ -8,9 +8,12 @@ import dev.piton.model.FileChange;
 import dev.piton.model.StoredObject;
 import dev.piton.model.TreeId;
 import dev.piton.model.TreeSource;
+import dev.piton.store.entry.AdvanceCommand;
+import dev.piton.store.entry.Outcome;
 import dev.piton.store.storage.DerivedTrees;
 import dev.piton.store.storage.HistoryBacklog;
 import dev.piton.store.storage.MainTable;
+import dev.piton.store.storage.StateSummary;
 import dev.piton.store.storage.Storage;
 import dev.piton.store.storage.WriteBuffer;
 import java.util.ArrayDeque;
@@ -48,16 +51,15 @@ final class BatchPipeline {
       CompletableFuture<Void> publication) {}
 
   private final Storage storage;
-  private final Visibility visibility;
+
   private final AppliedTips tips;
   private final StoreCounters counters;
   private final Deque<StartedBatch> batchesInFlight = new ArrayDeque<>();
   private final Deque<Set<TreeId>> replacedTreeIds = new ArrayDeque<>();
 
-  BatchPipeline(Storage storage, Visibility visibility, StoreCounters counters) {
+  BatchPipeline(Storage storage, AppliedTips tips, StoreCounters counters) {
     this.storage = storage;
-    this.visibility = visibility;
-    this.tips = visibility.getAppliedTips();
+    this.tips = tips;
     this.counters = counters;
   }
 
@@ -66,8 +68,21 @@ final class BatchPipeline {
     return batchesInFlight.isEmpty() ? tips.getTip() : batchesInFlight.getLast().tip();
   }
 
-  /** {@code advance} is the entry of {@code proposal}, and expects {@link #getTip}. */
-  void startBatch(long index, StoreCommand.Advance advance, Proposal proposal) {
+  /** Starts the entry of {@code proposal} and returns true, if it appends to main. */
+  boolean tryStartBatch(long index, Proposal proposal, StateSummary summary) {
+    if (!(proposal.getEntry() instanceof AdvanceCommand advance)
+        || !advance.isValid(storage, summary)) {
+      return false;
+    }
+    counters.compareAndSwaps.increment();
+    if (!advance.expectedTip().equals(getTip().changeset())) {
+      return false;
+    }
+    startBatch(index, advance, proposal);
+    return true;
+  }
+
+  private void startBatch(long index, AdvanceCommand advance, Proposal proposal) {
     Tip oldTip = getTip();
     List<Step> steps = decodeSteps(oldTip, advance);
     // An earlier batch may hold a page of a file list, and the backlog's size must be current.
@@ -109,8 +124,8 @@ final class BatchPipeline {
           deferredItems.forEach(storage.getBacklog()::publishItem);
           counters.batches.increment();
           counters.changesets.add(steps.size());
-          visibility.applyTip(tip);
-          proposal.getOutcome().complete(LogClient.Outcome.APPLIED);
+          tips.publishTip(tip);
+          proposal.getOutcome().complete(Outcome.APPLIED);
           if (!deferredItems.isEmpty()) {
             storage.startIndexing();
           }
@@ -160,7 +175,7 @@ final class BatchPipeline {
             batchesInFlight.stream().map(StartedBatch::trees).toList(), storage.getObjects());
     for (Step step : steps) {
       TreeId parentRoot = step.parent().root();
-      checkRoot(
+      DerivedTrees.checkRoot(
           step.changeset(),
           step.stagedEdit() == null
               ? trees.applyChanges(source, parentRoot, iterateFiles(step))
@@ -170,17 +185,9 @@ final class BatchPipeline {
     return trees;
   }
 
-  static void checkRoot(Changeset changeset, TreeId derivedRoot) {
-    if (!derivedRoot.equals(changeset.root())) {
-      throw new IllegalStateException(
-          "derived root=%s differs from the leader's root=%s at sequence=%s"
-              .formatted(derivedRoot, changeset.root(), changeset.sequence()));
-    }
-  }
-
-  private static List<Step> decodeSteps(Tip oldTip, StoreCommand.Advance advance) {
+  private static List<Step> decodeSteps(Tip oldTip, AdvanceCommand advance) {
     List<Step> steps = new ArrayList<>();
-    for (StoreCommand.Land land : advance.lands()) {
+    for (AdvanceCommand.Land land : advance.lands()) {
       for (int index = 0; index < land.changesets().size(); index++) {
         StoredObject object = land.changesets().get(index);
         Tip parent = steps.isEmpty() ? oldTip : steps.getLast().tip();
@@ -205,9 +212,9 @@ final class BatchPipeline {
   /**
    * Each record follows those that it refers to, because a reader may see a prefix of the write.
    */
-  private void addLands(WriteBuffer buffer, long parentSequence, List<StoreCommand.Land> lands) {
+  private void addLands(WriteBuffer buffer, long parentSequence, List<AdvanceCommand.Land> lands) {
     long sequence = parentSequence;
-    for (StoreCommand.Land land : lands) {
+    for (AdvanceCommand.Land land : lands) {
       land.objects().forEach(object -> storage.getObjects().addObject(buffer, object));
       for (StoredObject changeset : land.changesets()) {
         storage.getObjects().addObject(buffer, changeset);
@@ -220,7 +227,7 @@ final class BatchPipeline {
   }
 
   private void addLandedDrafts(
-      WriteBuffer buffer, long index, List<Step> steps, StoreCommand.Advance advance) {
+      WriteBuffer buffer, long index, List<Step> steps, AdvanceCommand advance) {
     if (steps.stream().allMatch(step -> step.changeset().description().draft() == null)) {
       return;
     }

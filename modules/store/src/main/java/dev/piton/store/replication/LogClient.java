@@ -1,5 +1,6 @@
 package dev.piton.store.replication;
 
+import dev.piton.api.ClusterVersion;
 import dev.piton.api.Deadline;
 import dev.piton.api.HistoryId;
 import dev.piton.api.Tip;
@@ -8,18 +9,26 @@ import dev.piton.consensus.LogStatus;
 import dev.piton.consensus.ReplicatedLog;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
+import dev.piton.store.entry.BeginHistoryCommand;
+import dev.piton.store.entry.ClusterVersionCommand;
+import dev.piton.store.entry.CollectCommand;
+import dev.piton.store.entry.EntryTypes;
+import dev.piton.store.entry.Outcome;
+import dev.piton.store.entry.StoreCommand;
 import dev.piton.store.storage.DerivedTrees;
+import dev.piton.store.storage.StateSummary;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
-import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The store's use of its log: proposals, and reads confirmed by a quorum. Thread-safe. */
 public final class LogClient {
@@ -31,28 +40,19 @@ public final class LogClient {
   /** A leader without a quorum steps down much sooner, so this only bounds a stalled disk. */
   public static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(8);
 
-  private static final int HISTORY_ID_RELEASE = 4;
-  private static final int CHANGE_RULES_RELEASE = 3;
-
-  /** What became of a proposal. */
-  public enum Outcome {
-    /** Durable on a quorum and applied on this replica. */
-    APPLIED,
-    /** Never appended, or applied without effect because of an entry that preceded it. */
-    REJECTED,
-    /** It may have taken effect, or may still do so. */
-    UNKNOWN
-  }
+  private static final Logger LOG = LoggerFactory.getLogger(LogClient.class);
 
   private final String nodeId;
   private final ReplicatedLog log;
   private final StoreStateMachine machine;
+  private final VersionRules versions;
   private final ProposalQueue proposals = new ProposalQueue();
 
   public LogClient(String nodeId, ReplicatedLog log, StoreStateMachine machine) {
     this.nodeId = nodeId;
     this.log = log;
     this.machine = machine;
+    this.versions = new VersionRules(log, machine);
   }
 
   /** A state machine that is stalled in an apply learns of a successor later than the log does. */
@@ -98,54 +98,50 @@ public final class LogClient {
 
   /** A write reads this before it looks up any upload, and states it in its entry. */
   public long getCollectionCount() {
-    return machine.getCollectionCount();
-  }
-
-  /**
-   * Returns the voters that would stop at an entry of the draft index. Once the log has a draft
-   * update, they stop there anyway, and none is returned.
-   */
-  public List<String> listOutdatedVoters() {
-    List<String> voterIds = log.listOutdatedVoters();
-    return voterIds.isEmpty() || machine.hasDraftUpdates() ? List.of() : voterIds;
-  }
-
-  /**
-   * Returns whether every voter knows the entry types that have {@link
-   * StoreCommand#usesChangeRules}. The state vouches for a voter that has not responded, but not
-   * for one that reports an earlier release, which can have restored that state from a backup.
-   */
-  public boolean canUseChangeRules() {
-    if (!machine.getHistoryId().isNone() && !machine.getHistoryId().equals(HistoryId.LEGACY)) {
-      return true; // Earlier releases cannot open a database that has an id.
-    }
-    List<String> ignoredIds = machine.hasChangeRules() ? listSilentVoters() : List.of();
-    return ignoredIds.containsAll(log.listVotersBeforeRelease(CHANGE_RULES_RELEASE));
-  }
-
-  /** Returns whether the state shows that every voter has been upgraded to those entry types. */
-  public boolean hasChangeRules() {
-    return machine.hasChangeRules();
-  }
-
-  private List<String> listSilentVoters() {
-    return log.listVotersBeforeRelease(1);
+    return machine.getSummary().collectionCount();
   }
 
   public HistoryId getHistoryId() {
     return machine.getHistoryId();
   }
 
-  /** Throws UNAVAILABLE while there are {@link #listOutdatedVoters outdated voters}. */
-  public void checkVotersUpgraded() {
-    List<String> voterIds = listOutdatedVoters();
-    if (!voterIds.isEmpty()) {
-      throw PitonException.unavailable(
-          "stores=" + voterIds + " must be upgraded before a draft is rebased or abandoned");
+  /** Returns this replica's {@link ClusterVersion}, which may be stale. It never blocks. */
+  public int getClusterVersion() {
+    return versions.getClusterVersion();
+  }
+
+  /**
+   * Throws UNAVAILABLE, with the stores to upgrade, unless the cluster has reached {@code version}.
+   *
+   * @param operation what needs it, as the subject of the message, such as "a squash"
+   */
+  public void requireClusterVersion(int version, String operation) {
+    if (getClusterVersion() >= version) {
+      return;
+    }
+    raiseClusterVersion();
+    awaitReadIndex();
+    if (getClusterVersion() < version) {
+      throw versions.createRefusal(version, operation);
     }
   }
 
-  /** Proposes {@code entry} with the {@code trees} that it derives. The future never fails. */
+  private void raiseClusterVersion() {
+    if (isLeader() && versions.canRaiseVersion()) {
+      CompletableFuture<Outcome> outcome =
+          appendEntry(getLeaderTerm(), new ClusterVersionCommand(ClusterVersion.CURRENT), null);
+      if (Deadline.after(COMMIT_TIMEOUT).awaitCompletion(outcome)
+          && outcome.join() == Outcome.APPLIED) {
+        LOG.info("every store is upgraded, so cluster_version={}", ClusterVersion.CURRENT);
+      }
+    }
+  }
+
+  /**
+   * Proposes {@code entry} with the {@code trees} that it derives. The future never fails. An entry
+   * is REJECTED while the cluster version is too low for its type, so its writer calls {@link
+   * #requireClusterVersion} first.
+   */
   public CompletableFuture<Outcome> proposeEntry(StoreCommand entry, @Nullable DerivedTrees trees) {
     return proposeEntry(getLeaderTerm(), entry, trees);
   }
@@ -157,43 +153,39 @@ public final class LogClient {
   /** Rejects the entry unless this store still leads {@code term}. */
   public CompletableFuture<Outcome> proposeEntry(
       OptionalLong term, StoreCommand entry, @Nullable DerivedTrees trees) {
-    if (canBeginHistory()) {
+    if (EntryTypes.getMinClusterVersion(entry) > getClusterVersion()) {
+      return CompletableFuture.completedFuture(Outcome.REJECTED);
+    }
+    if (machine.getHistoryId().isNone()) {
       var _ = appendEntry(term, createHistoryEntry(), null);
     }
     return appendEntry(term, entry, trees);
   }
 
-  private boolean canBeginHistory() {
-    if (!machine.getHistoryId().isNone()) {
-      return false;
-    }
-    // After a restore, the gate has awaited every voter that is not declared lost.
-    List<String> ignoredIds =
-        machine.getRestoredIndex().isPresent() ? listSilentVoters() : List.of();
-    return ignoredIds.containsAll(log.listVotersBeforeRelease(HISTORY_ID_RELEASE));
-  }
-
   private StoreCommand createHistoryEntry() {
-    OptionalLong restoredIndex = machine.getRestoredIndex();
-    return new StoreCommand.BeginHistory(
+    OptionalLong restoredIndex = machine.getSummary().restoredIndex();
+    return new BeginHistoryCommand(
         restoredIndex.orElse(0),
-        HistoryId.create(restoredIndex.isEmpty() ? 0 : readTime().toInstant().toEpochMilli()));
+        HistoryId.create(restoredIndex.isEmpty() ? 0 : readTime().toInstant().toEpochMilli()),
+        getClusterVersion());
   }
 
   /** Returns whether this store was restored, and a leader has yet to commit the history's id. */
   public boolean isHistoryIdPending() {
-    return machine.getRestoredIndex().isPresent() && canBeginHistory();
+    StateSummary summary = machine.getSummary();
+    return summary.restoredIndex().isPresent() && summary.historyId().isNone();
   }
 
   /**
-   * Returns once the history has an id. A restored cluster cannot wait for its first write, because
-   * its epoch derives from that id.
+   * Returns once the history has an id and this release's cluster version. A leader commits both. A
+   * restored cluster cannot wait for its first write, because its epoch derives from that id.
    */
-  public void awaitHistoryId() throws InterruptedException {
-    while (machine.getHistoryId().isNone()) {
+  public void awaitHistoryAndVersion() throws InterruptedException {
+    while (machine.getHistoryId().isNone() || getClusterVersion() < ClusterVersion.CURRENT) {
       if (isLeader() && isHistoryIdPending()) {
         appendEntry(getLeaderTerm(), createHistoryEntry(), null).join();
       }
+      raiseClusterVersion();
       Thread.sleep(RETRY_INTERVAL);
     }
   }
@@ -205,7 +197,7 @@ public final class LogClient {
     }
     Proposal proposal = new Proposal(entry, trees);
     byte[] data = entry.encode();
-    if (entry instanceof StoreCommand.Collect) {
+    if (entry instanceof CollectCommand) {
       appendProposal(term.getAsLong(), data, proposal);
     } else {
       proposals.submitProposal(
@@ -258,7 +250,7 @@ public final class LogClient {
   }
 
   /** Returns false while the replica recovers or after it stopped, when waiting would not help. */
-  boolean isParticipating() {
+  public boolean isParticipating() {
     LogStatus.Role role = log.getStatus().role();
     return role != LogStatus.Role.RECOVERING && role != LogStatus.Role.STOPPED;
   }

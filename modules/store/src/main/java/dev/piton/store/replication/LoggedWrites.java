@@ -1,12 +1,11 @@
 package dev.piton.store.replication;
 
-import dev.piton.api.DraftUpdate;
 import dev.piton.consensus.CommittedEntry;
 import dev.piton.consensus.LogReader;
 import dev.piton.model.Digest;
 import dev.piton.model.ObjectId;
 import dev.piton.model.PitonException;
-import dev.piton.model.StoredObject;
+import dev.piton.store.entry.StoreCommand;
 import dev.piton.store.storage.ObjectExchange.ObjectSource;
 import dev.piton.store.storage.WriteRetention;
 import java.io.IOException;
@@ -33,7 +32,7 @@ public final class LoggedWrites {
       boolean hasRetained = false;
       for (Iterator<CommittedEntry> iterator = entries.iterator(); iterator.hasNext(); ) {
         CommittedEntry entry = iterator.next();
-        if (!isInSnapshot(StoreCommand.decode(entry.data()), retention)) {
+        if (!StoreCommand.decode(entry.data()).isInSnapshot(retention)) {
           retention.retainFile(
               "entry-" + entry.index() + "-" + Digest.compute(entry.data()),
               Stream.of(entry.data()));
@@ -50,7 +49,7 @@ public final class LoggedWrites {
   /** Returns the stored form of the object {@code id} from one of {@code entries}. */
   static byte[] readObject(ObjectId id, Stream<CommittedEntry> entries) throws IOException {
     return entries
-        .flatMap(entry -> streamObjects(StoreCommand.decode(entry.data())))
+        .flatMap(entry -> StoreCommand.decode(entry.data()).streamObjects())
         .filter(object -> object.id().equals(id))
         .findFirst()
         .orElseThrow(() -> new IOException("the log lacks " + id.describe()))
@@ -63,34 +62,12 @@ public final class LoggedWrites {
       try {
         var _ =
             log.streamEntriesAfter(index)
-                .flatMap(entry -> streamObjects(StoreCommand.decode(entry.data())))
+                .flatMap(entry -> StoreCommand.decode(entry.data()).streamObjects())
                 .filter(object -> ids.contains(object.id()))
                 .allMatch(sink);
       } catch (UncheckedIOException e) {
         LOG.debug("cannot read objects from the log", e);
       }
-    };
-  }
-
-  private static boolean isInSnapshot(StoreCommand command, WriteRetention snapshot) {
-    return switch (command) {
-      case StoreCommand.UpdateDrafts(DraftUpdate.Abandon abandon, boolean _) ->
-          snapshot.hasAbandonedDraft(abandon.draft());
-      case StoreCommand.UpdateDrafts(DraftUpdate.Publish publish, boolean _) ->
-          publish.replacements().stream().allMatch(item -> snapshot.hasListedDraft(item.draft()));
-      default -> streamObjects(command).map(StoredObject::id).allMatch(snapshot::hasObject);
-    };
-  }
-
-  private static Stream<StoredObject> streamObjects(StoreCommand command) {
-    return switch (command) {
-      case StoreCommand.Upload upload -> upload.objects().stream();
-      case StoreCommand.Draft draft ->
-          Stream.concat(Stream.of(draft.changeset()), draft.objects().stream());
-      case StoreCommand.Advance advance ->
-          advance.lands().stream()
-              .flatMap(land -> Stream.concat(land.changesets().stream(), land.objects().stream()));
-      default -> Stream.empty();
     };
   }
 }

@@ -1,5 +1,7 @@
 package dev.piton.store.replication;
 
+import dev.piton.store.entry.Outcome;
+import dev.piton.store.entry.StoreCommand;
 import dev.piton.store.storage.DerivedTrees;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -8,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 final class Proposal {
   private final StoreCommand entry;
   private final @Nullable DerivedTrees trees;
-  private final CompletableFuture<LogClient.Outcome> outcome = new CompletableFuture<>();
+  private final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
 
   Proposal(StoreCommand entry, @Nullable DerivedTrees trees) {
     this.entry = entry;
@@ -24,7 +26,7 @@ final class Proposal {
   }
 
   /** The state machine completes it as soon as the entry is applied, ahead of the log's future. */
-  CompletableFuture<LogClient.Outcome> getOutcome() {
+  CompletableFuture<Outcome> getOutcome() {
     return outcome;
   }
 }

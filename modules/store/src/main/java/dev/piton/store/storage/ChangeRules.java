@@ -1,11 +1,13 @@
 package dev.piton.store.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.piton.api.DraftState;
 import dev.piton.api.DraftUpdate;
+import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
-import dev.piton.query.read.DraftStack;
 import dev.piton.store.storage.DraftIndex.Row;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -58,9 +60,7 @@ public final class ChangeRules {
   private @Nullable PitonException findPublishRejection(DraftUpdate.Publish publish) {
     List<ChangesetId> drafts = new ArrayList<>(publish.listSources());
     if (!publish.replacements().isEmpty()) {
-      readStack(publish.replacements().getLast().draft())
-          .drafts()
-          .forEach(draft -> drafts.add(draft.id()));
+      drafts.addAll(listStackDrafts(publish.replacements().getLast().draft()));
     }
     for (ChangesetId draft : drafts) {
       if (index.isAbandoned(draft)) {
@@ -94,7 +94,7 @@ public final class ChangeRules {
   }
 
   /** Returns the drafts whose state an abandon of {@code id} changes, oldest first. */
-  public List<Row> listWithdrawnRows(ChangesetId id) {
+  private List<Row> listWithdrawnRows(ChangesetId id) {
     Row draft = index.readRow(id);
     if (draft.state() == DraftState.ABANDONED) {
       return List.of();
@@ -183,10 +183,23 @@ public final class ChangeRules {
   }
 
   private long readBaseSequence(ChangesetId draft) {
-    return readStack(draft).getBaseSequence();
+    Changeset changeset = objects.readChangeset(draft);
+    while (changeset.isDraft()) {
+      changeset = objects.readChangeset(requireNonNull(changeset.parent()));
+    }
+    return changeset.getLandedSequence();
   }
 
-  private DraftStack readStack(ChangesetId draft) {
-    return DraftStack.readStack(objects::readChangeset, draft);
+  /** Returns {@code top} and the drafts below it, lowest first. */
+  private List<ChangesetId> listStackDrafts(ChangesetId top) {
+    List<ChangesetId> drafts = new ArrayList<>();
+    ChangesetId id = top;
+    for (Changeset changeset = objects.readChangeset(id);
+        changeset.isDraft();
+        changeset = objects.readChangeset(id)) {
+      drafts.add(id);
+      id = requireNonNull(changeset.parent());
+    }
+    return drafts.reversed();
   }
 }

@@ -22,8 +22,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
-import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
@@ -221,7 +221,7 @@ public final class CheckpointFiles {
     return RocksDB.openReadOnly(
         options.getDatabaseOptions().setCreateIfMissing(false),
         directory.toString(),
-        listFamilies(directory, options),
+        options.listFamilies(findStoredColumns(directory)::contains),
         handles);
   }
 
@@ -268,18 +268,16 @@ public final class CheckpointFiles {
     }
   }
 
-  /** An earlier release has fewer columns. */
-  private static List<ColumnFamilyDescriptor> listFamilies(Path directory, DatabaseOptions options)
-      throws RocksDBException {
+  /** An earlier release or cluster version has fewer columns. */
+  static List<Column> findStoredColumns(Path directory) throws RocksDBException {
     try (Options defaults = new Options()) {
       List<byte[]> storedNames = RocksDB.listColumnFamilies(defaults, directory.toString());
-      if (storedNames
-          .isEmpty()) { // The Java binding drops this call's error, which the open then reports.
-        return options.getFamilies();
-      }
-      return options.getFamilies().stream()
-          .filter(family ->
-              storedNames.stream().anyMatch(name -> Arrays.equals(name, family.getName())))
+      // The Java binding drops this call's error, which the open then reports.
+      return Stream.of(Column.values())
+          .filter(column ->
+              column == Column.MAIN
+                  || storedNames.stream()
+                      .anyMatch(name -> Arrays.equals(name, column.getFamilyName())))
           .toList();
     }
   }

@@ -1,7 +1,6 @@
 package dev.piton.store.storage;
 
-import static java.util.Objects.requireNonNull;
-
+import dev.piton.api.ClusterVersion;
 import dev.piton.consensus.CorruptLogException;
 import dev.piton.consensus.SystemError;
 import dev.piton.io.BlockingCalls;
@@ -13,10 +12,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.StampedLock;
@@ -27,6 +26,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
+import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.LiveFileMetaData;
@@ -79,7 +79,7 @@ final class Database implements AutoCloseable {
   private final Consumer<Throwable> fatalErrorHandler;
   private final DatabaseOptions options;
   private final StampedLock lock = new StampedLock();
-  private final Map<Column, ColumnFamilyHandle> handles = new EnumMap<>(Column.class);
+  private final Map<Column, ColumnFamilyHandle> handles = new ConcurrentHashMap<>();
 
   /** Cleared before the exclusive lock is requested, so that readers cannot starve it. */
   private volatile @Nullable RocksDB openRocks;
@@ -135,12 +135,19 @@ final class Database implements AutoCloseable {
         return cached.get();
       }
     }
-    return runRead(rocks -> Optional.ofNullable(rocks.get(getHandle(column), key))).orElse(null);
+    return runRead(rocks ->
+            handles.containsKey(column)
+                ? Optional.ofNullable(rocks.get(getHandle(column), key))
+                : Optional.<byte[]>empty())
+        .orElse(null);
   }
 
   /** Returns nothing unless the write buffers or the block cache have the value. */
   private Optional<byte[]> findCachedValue(RocksDB rocks, Column column, byte[] key)
       throws RocksDBException {
+    if (!handles.containsKey(column)) {
+      return Optional.empty();
+    }
     try {
       return Optional.ofNullable(rocks.get(getHandle(column), options.getMemoryReadOptions(), key));
     } catch (RocksDBException e) {
@@ -155,7 +162,7 @@ final class Database implements AutoCloseable {
   boolean isAbsent(Column column, byte[] key) {
     return runRead(rocks -> {
       try {
-        return rocks.get(getHandle(column), key) == null;
+        return !handles.containsKey(column) || rocks.get(getHandle(column), key) == null;
       } catch (RocksDBException _) {
         return false;
       }
@@ -168,8 +175,16 @@ final class Database implements AutoCloseable {
         .toList();
   }
 
-  Path getUnconfirmedRulesMarker() {
-    return directory.getUnconfirmedRulesMarker();
+  /** Creates the missing columns of {@code clusterVersion}. Calls must not overlap. */
+  void createColumns(int clusterVersion) {
+    runWrite(rocks -> {
+      for (Column column : Column.values()) {
+        if (column.existsAt(clusterVersion) && !handles.containsKey(column)) {
+          handles.put(column, rocks.createColumnFamily(options.getFamily(column)));
+        }
+      }
+      return rocks;
+    });
   }
 
   Path getRetainedDirectory() {
@@ -200,7 +215,10 @@ final class Database implements AutoCloseable {
   }
 
   private <T> T runScan(RocksDB rocks, Column column, Scan<T> scan) throws RocksDBException {
-    try (RocksIterator iterator = rocks.newIterator(getHandle(column))) {
+    try (RocksIterator iterator =
+        handles.containsKey(column)
+            ? rocks.newIterator(getHandle(column))
+            : rocks.newIterator(getHandle(Column.MAIN), options.getEmptyRangeOptions())) {
       return scan.readRecords(iterator);
     }
   }
@@ -362,7 +380,12 @@ final class Database implements AutoCloseable {
   }
 
   private ColumnFamilyHandle getHandle(Column column) {
-    return requireNonNull(handles.get(column));
+    ColumnFamilyHandle handle = handles.get(column);
+    if (handle == null) {
+      throw new IllegalStateException(
+          "column=" + column + " does not exist at this cluster version");
+    }
+    return handle;
   }
 
   private void openRocks() throws IOException {
@@ -377,8 +400,7 @@ final class Database implements AutoCloseable {
       RocksDB rocks =
           isReadOnly
               ? CheckpointFiles.openReadOnly(path, options, opened)
-              : RocksDB.open(
-                  options.getDatabaseOptions(), path.toString(), options.getFamilies(), opened);
+              : RocksDB.open(options.getDatabaseOptions(), path.toString(), listFamilies(), opened);
       for (Column column : Column.values()) {
         for (ColumnFamilyHandle handle : opened) {
           if (Arrays.equals(handle.getName(), column.getFamilyName())) {
@@ -400,6 +422,12 @@ final class Database implements AutoCloseable {
           ? new CorruptLogException(message, e)
           : new IOException(message, e);
     }
+  }
+
+  private List<ColumnFamilyDescriptor> listFamilies() throws RocksDBException {
+    List<Column> stored = CheckpointFiles.findStoredColumns(path);
+    return options.listFamilies(
+        column -> column.existsAt(ClusterVersion.V6) || stored.contains(column));
   }
 
   private void closeRocks() {

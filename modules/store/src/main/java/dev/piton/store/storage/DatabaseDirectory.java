@@ -27,10 +27,6 @@ final class DatabaseDirectory {
     return current;
   }
 
-  Path getUnconfirmedRulesMarker() {
-    return root.resolve("unconfirmed-rules");
-  }
-
   Path getRetained() {
     return root.resolve("retained");
   }

@@ -20,6 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.rocksdb.RocksDBException;
 
 /**
@@ -40,7 +41,7 @@ public final class DatabaseMerge {
 
   /** A store derives the other columns again. */
   private static final List<Column> REPLICATED_COLUMNS =
-      List.of(Column.MAIN, Column.LOOKUPS, Column.DRAFTS, Column.HISTORY, Column.OBJECTS);
+      Stream.of(Column.values()).filter(Column::isReplicated).toList();
 
   /** Databases in one state have the same records, once their history backlogs are indexed. */
   public record State(long appliedIndex, Tip tip) {
@@ -212,7 +213,10 @@ public final class DatabaseMerge {
         ObjectSalvage salvage = new ObjectSalvage(source, files);
         Database target = new Database(databaseDirectory, _ -> {})) {
       DatabaseMerge merge = new DatabaseMerge(source, salvage, localSources, peers, target);
-      for (Column column : REPLICATED_COLUMNS) {
+      merge.copyColumn(Column.MAIN);
+      merge.buffer.writeRecords();
+      target.createColumns(new MainTable(target).readClusterVersion());
+      for (Column column : REPLICATED_COLUMNS.subList(1, REPLICATED_COLUMNS.size())) {
         merge.copyColumn(column);
       }
       merge.restoreLostObjects();

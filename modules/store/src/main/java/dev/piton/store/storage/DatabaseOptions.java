@@ -1,9 +1,14 @@
 package dev.piton.store.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
@@ -21,6 +26,7 @@ import org.rocksdb.ReadOptions;
 import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.Slice;
 import org.rocksdb.WriteOptions;
 
 /** Owns the native option objects, which must outlive the database. */
@@ -35,8 +41,8 @@ final class DatabaseOptions implements AutoCloseable {
 
   private final Deque<AbstractNativeReference> resources = new ArrayDeque<>();
   private final Cache blockCache = addResource(new LRUCache(BLOCK_CACHE_BYTES, 4, false, 0.5));
-  private final List<ColumnFamilyDescriptor> families =
-      Stream.of(Column.values()).map(this::createFamily).toList();
+  private final Map<Column, ColumnFamilyDescriptor> families =
+      Stream.of(Column.values()).collect(Collectors.toMap(column -> column, this::createFamily));
 
   // Without a write-ahead log, an atomic flush makes the state after a crash a prefix of the
   // writes.
@@ -54,6 +60,8 @@ final class DatabaseOptions implements AutoCloseable {
           .setKeepLogFileNum(4);
   private final ReadOptions memoryReadOptions =
       addResource(new ReadOptions()).setReadTier(ReadTier.BLOCK_CACHE_TIER);
+  private final ReadOptions emptyRangeOptions =
+      addResource(new ReadOptions()).setIterateLowerBound(addResource(new Slice(new byte[] {-1})));
   private final WriteOptions writeOptions = addResource(new WriteOptions()).setDisableWAL(true);
 
   /**
@@ -90,9 +98,20 @@ final class DatabaseOptions implements AutoCloseable {
     return databaseOptions;
   }
 
-  /** Returns the column families in the order of {@link Column}. */
-  List<ColumnFamilyDescriptor> getFamilies() {
-    return families;
+  /**
+   * Returns the families of those columns that pass {@code filter}, in the order of {@link Column}.
+   */
+  List<ColumnFamilyDescriptor> listFamilies(Predicate<Column> filter) {
+    return Stream.of(Column.values()).filter(filter).map(this::getFamily).toList();
+  }
+
+  ColumnFamilyDescriptor getFamily(Column column) {
+    return requireNonNull(families.get(column));
+  }
+
+  /** An iterator over {@link Column#MAIN} with these finds no key, as none starts with 0xff. */
+  ReadOptions getEmptyRangeOptions() {
+    return emptyRangeOptions;
   }
 
   /** A read with these fails with {@code Incomplete} if it needs a file. */

@@ -1,5 +1,6 @@
 package dev.piton.store.storage;
 
+import dev.piton.model.Changeset;
 import dev.piton.model.FileChange;
 import dev.piton.model.PathSelection;
 import dev.piton.model.StoredObject;
@@ -139,5 +140,14 @@ public final class DerivedTrees {
     writes.add(
         storage.writeAhead(
             buffer -> trees.forEach(tree -> storage.getObjects().addObject(buffer, tree))));
+  }
+
+  /** Stops a replica whose trees differ from the leader's. */
+  public static void checkRoot(Changeset changeset, TreeId derivedRoot) {
+    if (!derivedRoot.equals(changeset.root())) {
+      throw new IllegalStateException(
+          "derived root=%s differs from the leader's root=%s at sequence=%s"
+              .formatted(derivedRoot, changeset.root(), changeset.sequence()));
+    }
   }
 }

@@ -253,18 +253,6 @@ public final class DraftIndex {
         });
   }
 
-  public long readLastEventId() {
-    return readHead().lastEventId();
-  }
-
-  /** Returns whether a draft of {@code change} has an event after {@code eventId}. */
-  public boolean hasEventAfter(ChangesetId change, long eventId) {
-    Set<Long> numbers =
-        listChangeRows(change).stream().map(Row::number).collect(Collectors.toSet());
-    return streamEvents(eventId + 1, Long.MAX_VALUE)
-        .anyMatch(event -> numbers.contains(event.number()));
-  }
-
   /** Excludes {@code endId}. */
   Stream<Event> streamEvents(long startId, long endId) {
     return RecordStreams.streamRecords(

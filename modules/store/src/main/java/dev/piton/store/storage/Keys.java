@@ -19,7 +19,7 @@ final class Keys {
   static final byte[] HAS_CHANGE_RULES = {'r'};
   static final byte[] HISTORY_ID = {'h'};
   static final byte[] RESTORED_INDEX = {'i'};
-  static final byte[] VISIBILITY_POLICY = {'l'};
+  static final byte[] CLUSTER_VERSION = {'V'};
   static final byte[] DRAFT_PREFIX = {'d'};
   static final byte[] BACKLOG_PREFIX = {'b'};
   static final byte[] SEQUENCE_PREFIX = {'s'};

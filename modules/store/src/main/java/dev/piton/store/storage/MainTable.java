@@ -1,8 +1,8 @@
 package dev.piton.store.storage;
 
+import dev.piton.api.ClusterVersion;
 import dev.piton.api.HistoryId;
 import dev.piton.api.Tip;
-import dev.piton.api.visibility.PolicyRecord;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Decoder;
 import dev.piton.model.Digest;
@@ -43,30 +43,19 @@ public final class MainTable {
         : Decoder.decodeAll(value, input -> new KeyRecord(input.readDigest(), input.readVarint()));
   }
 
-  /** Returns whether a draft update has been applied, which release 0.1.0 cannot do. */
-  public boolean hasDraftUpdates() {
-    return database.readValue(Column.MAIN, Keys.HAS_DRAFT_UPDATES) != null;
-  }
-
+  /** Only release 0.6.0 reads this record, in a snapshot. */
   public void recordDraftUpdate(WriteBuffer buffer) {
     buffer.addRecord(Column.MAIN, Keys.HAS_DRAFT_UPDATES, new byte[0]);
   }
 
-  /**
-   * Returns whether an entry under {@link ChangeRules} has been applied, which release 0.2.0 cannot
-   * do.
-   */
-  public boolean hasChangeRules() {
-    return database.readValue(Column.MAIN, Keys.HAS_CHANGE_RULES) != null;
-  }
-
+  /** Only release 0.6.0 reads this record, in a snapshot. */
   public void recordChangeRules(WriteBuffer buffer) {
     buffer.addRecord(Column.MAIN, Keys.HAS_CHANGE_RULES, new byte[0]);
   }
 
-  /** Makes release 0.3.0 reject this database. */
-  public void raiseVersion(WriteBuffer buffer) {
-    buffer.addRecord(Column.MAIN, Keys.VERSION, new byte[] {Migrations.MAX_VERSION});
+  public int readClusterVersion() {
+    byte[] value = database.readValue(Column.MAIN, Keys.CLUSTER_VERSION);
+    return value == null ? ClusterVersion.V6 : Decoder.decodeAll(value, Decoder::readInt);
   }
 
   public HistoryId readHistoryId() {
@@ -96,17 +85,6 @@ public final class MainTable {
         Column.MAIN,
         Keys.RESTORED_INDEX,
         new Encoder().writeVarint(readAppliedIndex()).toByteArray());
-  }
-
-  public PolicyRecord readVisibilityPolicy() {
-    byte[] value = database.readValue(Column.MAIN, Keys.VISIBILITY_POLICY);
-    return value == null ? PolicyRecord.INITIAL : Decoder.decodeAll(value, PolicyRecord::readFrom);
-  }
-
-  public void setVisibilityPolicy(WriteBuffer buffer, PolicyRecord policy) {
-    Encoder value = new Encoder();
-    policy.writeTo(value);
-    buffer.addRecord(Column.MAIN, Keys.VISIBILITY_POLICY, value.toByteArray());
   }
 
   public void setAppliedIndex(WriteBuffer buffer, long index) {

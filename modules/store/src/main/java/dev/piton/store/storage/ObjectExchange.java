@@ -95,21 +95,11 @@ public final class ObjectExchange {
   static List<StoredObject> fetchObjects(Set<ObjectId> ids, RecordSource peers) throws IOException {
     Encoder request = new Encoder().writeRaw(REQUEST_PREFIX);
     request.writeList(List.copyOf(ids), (id, output) -> output.writeObjectId(id));
-    List<StoredObject> objects =
-        peers.findValues(request.toByteArray()).stream()
-            .flatMap(response ->
-                Decoder.decodeAll(response, input -> input.readList(StoredObject::readFrom))
-                    .stream())
-            .flatMap(object -> ObjectSalvage.verifyObject(object.id(), object.encoded()).stream())
-            .filter(object -> ids.contains(object.id()))
-            .toList();
-    if (!objects.isEmpty()) {
-      return objects;
-    }
-    // An earlier release serves one object a request.
-    ObjectId id = ids.iterator().next();
-    return peers.findValues(id.toKey()).stream()
-        .flatMap(encoded -> ObjectSalvage.verifyObject(id, encoded).stream())
+    return peers.findValues(request.toByteArray()).stream()
+        .flatMap(response ->
+            Decoder.decodeAll(response, input -> input.readList(StoredObject::readFrom)).stream())
+        .flatMap(object -> ObjectSalvage.verifyObject(object.id(), object.encoded()).stream())
+        .filter(object -> ids.contains(object.id()))
         .toList();
   }
 }

@@ -29,7 +29,7 @@ public final class Storage implements AutoCloseable {
   private final BlameTable blame;
   private final UploadTable uploads;
   private final ReferenceIndex references;
-  private final UnconfirmedRules unconfirmedRules;
+
   private final PeriodicFlush periodicFlush;
   private final ExecutorService writerThreads =
       Executors.newFixedThreadPool(
@@ -49,7 +49,7 @@ public final class Storage implements AutoCloseable {
     this.blame = new BlameTable(database);
     this.uploads = new UploadTable(database, objects);
     this.references = new ReferenceIndex(database, main, objects);
-    this.unconfirmedRules = new UnconfirmedRules(database.getUnconfirmedRulesMarker());
+
     this.periodicFlush = new PeriodicFlush(database);
   }
 
@@ -110,8 +110,12 @@ public final class Storage implements AutoCloseable {
     return references;
   }
 
-  public UnconfirmedRules getUnconfirmedRules() {
-    return unconfirmedRules;
+  /**
+   * Makes the storage changes of cluster {@code version}, and adds the versions to {@code buffer}.
+   * Neither version decreases. Only the entries that set the cluster version call it.
+   */
+  public void raiseClusterVersion(WriteBuffer buffer, int version) {
+    Migrations.raiseClusterVersion(this, buffer, version);
   }
 
   Database getDatabase() {
@@ -173,7 +177,7 @@ public final class Storage implements AutoCloseable {
 
   private void writeGenesis() {
     WriteBuffer buffer = createBuffer();
-    buffer.addRecord(Column.MAIN, Keys.VERSION, new byte[] {(byte) Migrations.CURRENT_VERSION});
+    buffer.addRecord(Column.MAIN, Keys.VERSION, new byte[] {(byte) Migrations.INITIAL_VERSION});
     objects.addObject(buffer, Tree.EMPTY.toObject());
     objects.addObject(buffer, Changeset.GENESIS.toObject());
     main.addSequence(buffer, 0, Changeset.GENESIS_ID);

@@ -4,6 +4,7 @@ import static dev.piton.store.storage.Findings.requireEqual;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.api.ClusterVersion;
 import dev.piton.api.DraftState;
 import dev.piton.api.Tip;
 import dev.piton.consensus.CorruptLogException;
@@ -64,7 +65,7 @@ public final class StorageVerifier {
 
   /**
    * What was checked. {@code sequence} is that of the checkpoint's tip. The last two fields are
-   * null if there are problems, and from a release before 0.3.0.
+   * null if there are problems.
    */
   public record Summary(
       long sequence,
@@ -126,6 +127,7 @@ public final class StorageVerifier {
     Consumer<Throwable> fatalErrorHandler = _ -> {};
     try (Storage actual = Storage.open(workDirectory, fatalErrorHandler);
         Storage expected = Storage.open(workDirectory.resolve("expected"), fatalErrorHandler)) {
+      expected.getDatabase().createColumns(ClusterVersion.CURRENT);
       return new StorageVerifier(actual, expected, hasWholeEntries, listener).verifyAll();
     } catch (CorruptLogException e) {
       listener.onProblem(String.valueOf(e.getMessage()));

@@ -8,6 +8,6 @@ public final class TipPublication {
 
   /** {@code machine} publishes no tip while another thread holds the returned monitor. */
   public static Object getMonitor(ReplicatedStateMachine machine) {
-    return ((StoreStateMachine) machine).getVisibility();
+    return ((StoreStateMachine) machine).getTips();
   }
 }

@@ -1,9 +1,10 @@
-package dev.piton.store.replication;
+package dev.piton.store.entry;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piton.api.DraftUpdate;
+import dev.piton.api.HistoryId;
 import dev.piton.model.BlobId;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Digest;
@@ -12,6 +13,7 @@ import dev.piton.model.TreeId;
 import dev.piton.store.storage.DerivedTrees.StagedEdit;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Pins the encoding of log entries, which every later release must read. */
@@ -33,16 +35,16 @@ class StoreCommandTest {
 
   @Test
   void encodesUpload() {
-    assertEncoding(new StoreCommand.Upload(300, List.of(BLOB)), "0101" + "ac02" + "01" + BLOB_HEX);
+    assertEncoding(new UploadCommand(300, List.of(BLOB)), "0101" + "ac02" + "01" + BLOB_HEX);
   }
 
   @Test
   void encodesDraft() {
     assertEncoding(
-        new StoreCommand.Draft(7, CHANGESET, List.of(BLOB), true, true, false),
+        new DraftCommand(7, CHANGESET, List.of(BLOB), true, true, false),
         "0102" + "07" + CHANGESET_HEX + "01" + BLOB_HEX + "01");
     assertEncoding(
-        new StoreCommand.Draft(7, CHANGESET, List.of(), false, false, false),
+        new DraftCommand(7, CHANGESET, List.of(), false, false, false),
         "0105" + "07" + CHANGESET_HEX + "00" + "00");
   }
 
@@ -50,11 +52,11 @@ class StoreCommandTest {
   void encodesEntriesOfDraftIndex() {
     ChangesetId ones = new ChangesetId(ONES);
     assertEncoding(
-        new StoreCommand.Advance(ones, 7, List.of(), true, false), "0106" + ONES + "07" + "00");
+        new AdvanceCommand(ones, 7, List.of(), true, false), "0106" + ONES + "07" + "00");
     assertEncoding(
-        new StoreCommand.UpdateDrafts(new DraftUpdate.Abandon(ones), false), "0107" + "01" + ONES);
+        new UpdateDraftsCommand(new DraftUpdate.Abandon(ones), false), "0107" + "01" + ONES);
     assertEncoding(
-        new StoreCommand.UpdateDrafts(
+        new UpdateDraftsCommand(
             new DraftUpdate.Publish(
                 List.of(new DraftUpdate.Replacement(ones, new ChangesetId(TWOS)))),
             false),
@@ -65,29 +67,28 @@ class StoreCommandTest {
   void encodesEntriesOfChangeRules() {
     ChangesetId ones = new ChangesetId(ONES);
     assertEncoding(
-        new StoreCommand.Draft(7, CHANGESET, List.of(), false, true, true),
+        new DraftCommand(7, CHANGESET, List.of(), false, true, true),
         "0109" + "07" + CHANGESET_HEX + "00" + "00");
     assertEncoding(
-        new StoreCommand.Draft(7, CHANGESET, List.of(), false, false, true),
+        new DraftCommand(7, CHANGESET, List.of(), false, false, true),
         "010a" + "07" + CHANGESET_HEX + "00" + "00");
+    assertEncoding(new AdvanceCommand(ones, 7, List.of(), true, true), "010b" + ONES + "07" + "00");
     assertEncoding(
-        new StoreCommand.Advance(ones, 7, List.of(), true, true), "010b" + ONES + "07" + "00");
-    assertEncoding(
-        new StoreCommand.UpdateDrafts(
+        new UpdateDraftsCommand(
             new DraftUpdate.Publish(List.of(), List.of(new DraftUpdate.DroppedDraft(ones, 5))),
             true),
         "010c" + "03" + "00" + "01" + ONES + "05");
-    assertEncoding(new StoreCommand.SupersedeDrafts(List.of(ones)), "010d" + "01" + ONES);
+    assertEncoding(new SupersedeDraftsCommand(List.of(ones)), "010d" + "01" + ONES);
   }
 
   @Test
   void encodesAdvance() {
     assertEncoding(
-        new StoreCommand.Advance(
+        new AdvanceCommand(
             new ChangesetId(ONES),
             7,
             List.of(
-                new StoreCommand.Land(
+                new AdvanceCommand.Land(
                     TWOS,
                     ONES,
                     List.of(CHANGESET),
@@ -113,7 +114,21 @@ class StoreCommandTest {
   @Test
   void encodesCollect() {
     assertEncoding(
-        new StoreCommand.Collect(300, List.of(BLOB.id())), "0104" + "ac02" + "01" + "01" + ONES);
+        new CollectCommand(300, List.of(BLOB.id())), "0104" + "ac02" + "01" + "01" + ONES);
+  }
+
+  @Test
+  void encodesEntriesOfVersions() {
+    assertEncoding(new BeginHistoryCommand(5, new HistoryId(2, 3), 6), "0110" + "05" + "0203");
+    assertEncoding(
+        new BeginHistoryCommand(5, new HistoryId(2, 3), 7), "0114" + "05" + "0203" + "07");
+    assertEncoding(new ClusterVersionCommand(7), "0111" + "07");
+  }
+
+  @Test
+  void encodesVisibility() {
+    assertEncoding(
+        new VisibilityCommand(1, 2, List.of(Map.entry(3L, 4L))), "0108" + "0102" + "01" + "0304");
   }
 
   @Test
