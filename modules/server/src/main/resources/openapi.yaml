@@ -975,6 +975,8 @@ components:
         revoked_token_key_ids:
           type: array
           items: {type: string}
+        release: {type: string, description: "The node's release, such as 0.7.0."}
+        cluster_version: {type: [integer, 'null'], description: 'On a store: the replicated version, which gates new features.'}
         configured_epoch: {type: string, description: The epoch in the node's configuration.}
         history: {type: [string, 'null'], description: The id of the history that the node holds.}
         ready: {type: boolean}

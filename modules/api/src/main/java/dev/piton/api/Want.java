@@ -9,7 +9,6 @@ import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeId;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Function;
 
 /** One part of a fetch. A client lists what it wants, and never the objects that it has. */
@@ -66,26 +65,16 @@ public sealed interface Want {
   /** Reads the wants of one fetch. Their paths are counted together. */
   static List<Want> readWants(Decoder decoder) {
     ChargedPathReader pathReader = new ChargedPathReader("fetch path count");
-    return decoder.readList(input -> readWant(input, pathReader)).stream()
-        .flatMap(Optional::stream)
-        .toList();
+    return decoder.readList(input -> readWant(input, pathReader));
   }
 
-  /** Skips the hint that a host of release 0.1.0 adds to its fetches. */
-  private static Optional<Want> readWant(
-      Decoder decoder, Function<Decoder, RepositoryPath> pathReader) {
+  private static Want readWant(Decoder decoder, Function<Decoder, RepositoryPath> pathReader) {
     ObjectId id = decoder.readObjectId();
     int depthCode = decoder.readByte();
-    if (depthCode == 5) {
-      decoder.readChangesetId();
-      decoder.readList(pathReader);
-      return Optional.empty();
-    }
     Decoder.check(depthCode <= Depth.values().length, "a want has an unknown depth");
-    return Optional.of(
-        depthCode == 0
-            ? new Single(id)
-            : new Walk(
-                id, PathSelection.of(decoder.readList(pathReader)), Depth.values()[depthCode - 1]));
+    return depthCode == 0
+        ? new Single(id)
+        : new Walk(
+            id, PathSelection.of(decoder.readList(pathReader)), Depth.values()[depthCode - 1]);
   }
 }

@@ -213,7 +213,19 @@ final class TestServer implements AutoCloseable {
     @Override
     public NodeStatus getStatus() {
       return new NodeStatus(
-          config.name(), "host", 0, config.epoch(), isReady, isLeader, false, 0, 0, 0, null, null);
+          config.name(),
+          "host",
+          0,
+          config.epoch(),
+          isReady,
+          isLeader,
+          false,
+          0,
+          0,
+          0,
+          null,
+          null,
+          null);
     }
 
     @Override

@@ -21,11 +21,8 @@ import dev.piton.cache.CacheRepository;
 import dev.piton.cache.CacheStatus;
 import dev.piton.cache.HostCache;
 import dev.piton.model.BlobId;
-import dev.piton.model.ChangesetId;
 import dev.piton.model.CorruptDataException;
-import dev.piton.model.Decoder;
 import dev.piton.model.Digest;
-import dev.piton.model.Encoder;
 import dev.piton.model.ObjectId;
 import dev.piton.model.ObjectKind;
 import dev.piton.model.PathSelection;
@@ -142,21 +139,6 @@ class FetchTest {
 
     assertThat(host.getStatus().upstreamRequests() - before.upstreamRequests()).isEqualTo(3);
     assertThat(host.getStatus().upstreamObjects() - before.upstreamObjects()).isLessThan(40);
-  }
-
-  @Test
-  void hintOfTheEarlierReleaseIsSkipped() {
-    ChangesetId id = Tip.GENESIS.changeset();
-    byte[] encoded =
-        new Encoder()
-            .writeVarint(1)
-            .writeObjectId(id)
-            .writeByte(5)
-            .writeDigest(id.digest())
-            .writeVarint(0)
-            .toByteArray();
-
-    assertThat(Decoder.decodeAll(encoded, Want::readWants)).isEmpty();
   }
 
   @Test

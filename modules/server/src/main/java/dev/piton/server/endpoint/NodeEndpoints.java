@@ -61,6 +61,7 @@ public final class NodeEndpoints {
             .putPOJO("token_key_ids", tokenVerifier.readKeyIds())
             .putPOJO("listed_token_key_ids", tokenVerifier.getListedKeyIds())
             .putPOJO("revoked_token_key_ids", tokenVerifier.readRevokedKeyIds())
+            .put("release", NodeStatus.RELEASE)
             .put("configured_epoch", current.epoch())
             .put("history", historyId.isNone() ? null : historyId.toString()));
   }

@@ -3,6 +3,7 @@ package dev.piton.server.endpoint;
 import dev.piton.config.NodeConfig;
 import dev.piton.consensus.LogStatus;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param sequence the newest changeset that the node knows
  * @param raft the replica's view of the log, on a store only
  * @param configuredStores the names in {@code raft.stores}, on a store only
+ * @param clusterVersion the {@link dev.piton.api.ClusterVersion}, on a store only
  */
 public record NodeStatus(
     String name,
@@ -25,7 +27,30 @@ public record NodeStatus(
     long upstreamRequests,
     long upstreamObjects,
     @Nullable LogStatus raft,
-    @Nullable List<String> configuredStores) {
+    @Nullable List<String> configuredStores,
+    @Nullable Integer clusterVersion) {
+  /** This node's release, such as "0.7.0". */
+  public static final String RELEASE =
+      Objects.requireNonNullElse(
+          NodeStatus.class.getPackage().getImplementationVersion(), "(unpackaged)");
+
+  public NodeStatus withClusterVersion(int version) {
+    return new NodeStatus(
+        name,
+        role,
+        region,
+        epoch,
+        ready,
+        leader,
+        belowDiskReserve,
+        sequence,
+        upstreamRequests,
+        upstreamObjects,
+        raft,
+        configuredStores,
+        version);
+  }
+
   /** Takes the node's identity from {@code config}. */
   public static NodeStatus of(
       NodeConfig config,
@@ -50,6 +75,7 @@ public record NodeStatus(
         raft,
         config.raft() == null
             ? null
-            : config.raft().stores().stream().map(NodeConfig.StorePeer::name).toList());
+            : config.raft().stores().stream().map(NodeConfig.StorePeer::name).toList(),
+        null);
   }
 }

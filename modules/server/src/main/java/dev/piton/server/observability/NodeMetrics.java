@@ -34,6 +34,8 @@ public final class NodeMetrics {
   }
 
   public static void addNodeMetrics(Meters meters, NodeConfig config, Supplier<NodeStatus> status) {
+    meters.addGauge(
+        "release", "1, with the node's release as a label", () -> 1, "release", NodeStatus.RELEASE);
     meters.addGauge("ready", "1 if the node can serve", () -> status.get().ready() ? 1 : 0);
     meters.addGauge(
         "sequence", "The newest changeset that the node knows", () -> status.get().sequence());

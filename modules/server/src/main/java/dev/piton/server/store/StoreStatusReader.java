@@ -87,17 +87,18 @@ public final class StoreStatusReader {
     Sample<Statuses> sample = statuses.readSample();
     StoreStatus status = sample.value().store();
     return NodeStatus.of(
-        config,
-        status.isReady()
-            && sample.isCurrent()
-            && space.isCurrent()
-            && history.findRejectionReason().isEmpty()
-            && store.getReadStallTime().compareTo(HandoverReason.MAX_LEADER_LAG) < 0,
-        status.isLeader() && sample.isCurrent(),
-        space.value() < config.getDiskReserveBytes(),
-        status.sequence(),
-        0,
-        0,
-        sample.value().log());
+            config,
+            status.isReady()
+                && sample.isCurrent()
+                && space.isCurrent()
+                && history.findRejectionReason().isEmpty()
+                && store.getReadStallTime().compareTo(HandoverReason.MAX_LEADER_LAG) < 0,
+            status.isLeader() && sample.isCurrent(),
+            space.value() < config.getDiskReserveBytes(),
+            status.sequence(),
+            0,
+            0,
+            sample.value().log())
+        .withClusterVersion(status.clusterVersion());
   }
 }

@@ -36,7 +36,8 @@ class DiscardRuleTest {
             null,
             null,
             null);
-    return new NodeStatus(name, "store", 0, "epoch", isLeader, isLeader, false, 0, 0, 0, log, null);
+    return new NodeStatus(
+        name, "store", 0, "epoch", isLeader, isLeader, false, 0, 0, 0, log, null, null);
   }
 
   private static boolean allowsDiscard(NodeStatus... peers) {
@@ -126,7 +127,7 @@ class DiscardRuleTest {
             null,
             null);
     return new NodeStatus(
-        name, "store", 0, "epoch", true, name.equals("b"), false, 0, 0, 0, log, null);
+        name, "store", 0, "epoch", true, name.equals("b"), false, 0, 0, 0, log, null, null);
   }
 
   @Test

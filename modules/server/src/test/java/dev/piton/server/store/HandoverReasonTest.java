@@ -88,6 +88,6 @@ class HandoverReasonTest {
             snapshotError,
             List.of(),
             false);
-    return new NodeStatus(name, "store", 0, "epoch", true, false, false, 0, 0, 0, log, null);
+    return new NodeStatus(name, "store", 0, "epoch", true, false, false, 0, 0, 0, log, null, null);
   }
 }
