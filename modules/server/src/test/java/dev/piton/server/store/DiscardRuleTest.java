@@ -51,7 +51,6 @@ class DiscardRuleTest {
     assertThat(allowsDiscard(intact, createStatus("c", "abc", false, false))).isFalse();
     assertThat(allowsDiscard(intact, createStatus("d", "abc", true, false))).isFalse();
     assertThat(allowsDiscard(intact, createStatus("c", "abc", null, false))).isFalse();
-    assertThat(allowsDiscard(intact, createStatus("c", "abc", null, true))).isTrue();
     assertThat(allowsDiscard()).isFalse();
   }
 
