@@ -163,8 +163,12 @@ public final class ClusterFixture implements AutoCloseable {
    */
   public boolean waitUntilIdle(Duration timeout) throws IOException, InterruptedException {
     // A spare store has never been started.
-    List<LocalNode> nodes =
-        getCluster().getNodes().stream().filter(node -> node.pid() != null).toList();
+    return waitUntilIdle(
+        getCluster().getNodes().stream().filter(node -> node.pid() != null).toList(), timeout);
+  }
+
+  public static boolean waitUntilIdle(List<LocalNode> nodes, Duration timeout)
+      throws IOException, InterruptedException {
     Deadline deadline = Deadline.after(timeout);
     while (!deadline.isExpired()) {
       double startSeconds = readCpuSeconds(nodes);

@@ -29,7 +29,8 @@ public record NodeMonitor(URI url, String token) {
           Map.entry("piton_cpu_seconds_total", Counters.CPU_SECONDS),
           Map.entry("piton_requests_total", "requests"),
           Map.entry("piton_shed_requests_total", "shed_requests"),
-          Map.entry("piton_response_bytes_total", "response_bytes"),
+          Map.entry("piton_response_bytes_total", Counters.RESPONSE_BYTES),
+          Map.entry("piton_upstream_bytes_total", Counters.UPSTREAM_BYTES),
           Map.entry("piton_cache_lookups_total/memory", Counters.OBJECT_HITS),
           Map.entry("piton_cache_lookups_total/disk", Counters.OBJECT_HITS),
           Map.entry("piton_cache_lookups_total/miss", Counters.OBJECT_MISSES),
@@ -41,8 +42,16 @@ public record NodeMonitor(URI url, String token) {
           Map.entry("piton_store_feed_objects_total", "feed_objects"));
 
   public boolean isLeader() {
+    return readStatusFlag("leader");
+  }
+
+  public boolean isReady() {
+    return readStatusFlag("ready");
+  }
+
+  private boolean readStatusFlag(String name) {
     try {
-      return SimJson.MAPPER.readTree(readBody("/v1/status")).path("leader").asBoolean(false);
+      return SimJson.MAPPER.readTree(readBody("/v1/status")).path(name).asBoolean(false);
     } catch (IOException _) {
       return false;
     }

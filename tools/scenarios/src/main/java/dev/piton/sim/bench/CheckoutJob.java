@@ -98,7 +98,7 @@ record CheckoutJob(List<String> paths, long expectedDigest, long fileCount, long
     }
   }
 
-  private static ContentDigest.Mode convertMode(int bits) {
+  static ContentDigest.Mode convertMode(int bits) {
     if (FileMode.SYMLINK.equals(bits)) {
       return ContentDigest.Mode.SYMLINK;
     }
@@ -112,7 +112,7 @@ record CheckoutJob(List<String> paths, long expectedDigest, long fileCount, long
         .anyMatch(other -> (other + "/").startsWith(path + "/") || path.startsWith(other + "/"));
   }
 
-  private CheckoutJob addJob(CheckoutJob other) {
+  CheckoutJob addJob(CheckoutJob other) {
     return new CheckoutJob(
         Stream.concat(paths.stream(), other.paths.stream()).toList(),
         expectedDigest + other.expectedDigest,

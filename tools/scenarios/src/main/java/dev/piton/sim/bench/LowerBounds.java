@@ -4,6 +4,9 @@ import dev.piton.sim.bench.BenchmarkReport.Figure;
 import dev.piton.sim.report.LatencyRecorder;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -12,12 +15,15 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Map;
+import javax.net.ssl.SSLContext;
 
-/** The costs that no durable, remote write can avoid. */
+/** The costs that no implementation can avoid. */
 final class LowerBounds {
   private static final int PAYLOAD_BYTES = 1024;
   private static final int FSYNC_COUNT = 300;
   private static final int ROUND_TRIP_COUNT = 10_000;
+  private static final int TLS_RESPONSE_COUNT = 2000;
   private static final int SOCKET_TIMEOUT_MILLIS = 10_000;
 
   private LowerBounds() {}
@@ -57,6 +63,36 @@ final class LowerBounds {
       }
     }
     return Figure.ofMedian(latencies, "round_trip");
+  }
+
+  /** Returns how many responses of {@code sizeBytes} the JDK's TLS socket sends per CPU second. */
+  static Figure measureTls(SSLContext context, int sizeBytes) throws IOException {
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    InetAddress address = InetAddress.getLoopbackAddress();
+    try (ServerSocket listener =
+            context.getServerSocketFactory().createServerSocket(0, 1, address);
+        Socket client = context.getSocketFactory().createSocket(address, listener.getLocalPort());
+        Socket server = listener.accept()) {
+      Thread.ofPlatform().daemon().name("sink").start(() -> discardBytes(client));
+      byte[] response = new byte[sizeBytes];
+      long startNanos = 0;
+      // The first half compiles the code.
+      for (int index = -TLS_RESPONSE_COUNT; index < TLS_RESPONSE_COUNT; index++) {
+        startNanos = index == 0 ? threads.getCurrentThreadCpuTime() : startNanos;
+        server.getOutputStream().write(response);
+      }
+      double seconds = (threads.getCurrentThreadCpuTime() - startNanos) / 1e9;
+      server.shutdownOutput();
+      return Figure.of("tls", TLS_RESPONSE_COUNT / seconds, Map.of());
+    }
+  }
+
+  private static void discardBytes(Socket socket) {
+    try (socket) {
+      socket.getInputStream().transferTo(OutputStream.nullOutputStream());
+    } catch (IOException _) {
+      // The sender's next write fails.
+    }
   }
 
   private static void echoBytes(Socket socket) {

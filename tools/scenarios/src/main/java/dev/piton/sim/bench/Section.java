@@ -12,5 +12,8 @@ public enum Section {
   LARGE,
   HOT,
   AGED,
-  FLOORS
+  FLOORS,
+
+  /** Runs alone, on a cluster of its own and a larger repository. */
+  CACHES
 }

@@ -9,6 +9,7 @@ import dev.piton.security.TlsContexts;
 import dev.piton.sim.bench.Benchmark;
 import dev.piton.sim.bench.BenchmarkOptions;
 import dev.piton.sim.bench.BenchmarkReport;
+import dev.piton.sim.bench.CacheBenchmark;
 import dev.piton.sim.bench.LandSections;
 import dev.piton.sim.bench.Section;
 import dev.piton.sim.bench.StoreClients;
@@ -32,6 +33,10 @@ import picocli.CommandLine.Option;
         "Measure Piton beside Git and the lower bounds on this machine, and check every response.")
 final class BenchCommand implements Subcommand {
   private static final long SEED = 1;
+  private static final double CACHES_SCALE = 10;
+
+  /** The caches hold the tip, so a longer history would only slow the import. */
+  private static final int CACHES_COMMIT_COUNT = 2000;
 
   @Option(
       names = "--repository",
@@ -43,8 +48,15 @@ final class BenchCommand implements Subcommand {
       names = "--scale",
       paramLabel = "X",
       description =
-          "Of the generated repository; 1 is 30,000 files and 10,000 commits (default: 1).")
-  double scale = 1;
+          "Of the generated repository; 1 is 30,000 files and 10,000 commits (default: 1; 10 for the section caches).")
+  @Nullable Double scale;
+
+  @Option(
+      names = "--backup",
+      paramLabel = "DIR",
+      description =
+          "For the section caches: a backup of the imported --repository, which replaces the import.")
+  @Nullable Path backup;
 
   @Option(
       names = "--executable",
@@ -57,7 +69,7 @@ final class BenchCommand implements Subcommand {
       paramLabel = "NAME",
       split = ",",
       description =
-          "Among import, checkout, container, cold, queries, watch, lands, large, hot, aged and floors (default: all).")
+          "Among import, checkout, container, cold, queries, watch, lands, large, hot, aged and floors (default: all of these), or caches alone.")
   @Nullable List<Section> sections;
 
   @Option(
@@ -119,6 +131,13 @@ final class BenchCommand implements Subcommand {
     if (offeredLandRate != null && !isDeployment) {
       throw PitonException.invalidRequest("--land-rate needs --deployment");
     }
+    if (isCachesSection() && (isDeployment || !List.of(Section.CACHES).equals(sections))) {
+      throw PitonException.invalidRequest(
+          "the section caches runs alone, and without --deployment");
+    }
+    if (backup != null && (!isCachesSection() || repository == null)) {
+      throw PitonException.invalidRequest("--backup needs --sections caches and --repository");
+    }
     JgitEnvironment.install(1);
     Consumer<String> steps = ReportOptions.createStepPrinter(invocation);
     BenchmarkReport report =
@@ -148,6 +167,17 @@ final class BenchCommand implements Subcommand {
     }
   }
 
+  private boolean isCachesSection() {
+    return sections != null && sections.contains(Section.CACHES);
+  }
+
+  private RepositoryShape getShape() {
+    return isCachesSection()
+        ? RepositoryShape.ofScale(SEED, Objects.requireNonNullElse(scale, CACHES_SCALE), false)
+            .withCommitCount(CACHES_COMMIT_COUNT)
+        : RepositoryShape.ofScale(SEED, Objects.requireNonNullElse(scale, 1.0), false);
+  }
+
   private Duration getLandDuration() {
     return Duration.ofSeconds(Objects.requireNonNullElse(landDurationSeconds, durationSeconds));
   }
@@ -175,10 +205,11 @@ final class BenchCommand implements Subcommand {
       }
       if (repository == null) {
         steps.accept("Generating a repository");
-        RepositoryGenerator.generate(
-            options.repository(), RepositoryShape.ofScale(SEED, scale, false));
+        RepositoryGenerator.generate(options.repository(), getShape());
       }
-      return Benchmark.runBenchmark(options, steps);
+      return isCachesSection()
+          ? CacheBenchmark.runBenchmark(options, backup, steps)
+          : Benchmark.runBenchmark(options, steps);
     }
   }
 }
