@@ -96,6 +96,7 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 - [What a workspace records](workspace-state.md)
 - [A checkout into an existing workspace](workspace-reuse.md)
 - [A commit deletes only what the user deleted](missing-files.md)
+- [`--idempotency-key`](idempotency-key.md)
 - [The user's Git configuration](git-settings.md)
 - [Ways around creating a job's files](file-creation.md)
 - [Warming up a host before it is ready](host-warm-up.md)

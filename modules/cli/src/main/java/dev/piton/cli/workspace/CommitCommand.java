@@ -1,5 +1,6 @@
 package dev.piton.cli.workspace;
 
+import dev.piton.api.Caller;
 import dev.piton.cli.framework.CommandException;
 import dev.piton.cli.framework.ExitCode;
 import dev.piton.cli.framework.Invocation;
@@ -17,6 +18,7 @@ import picocli.CommandLine.Mixin;
     description = "Store the local changes as a draft on the server, and print its id.")
 public final class CommitCommand implements Subcommand {
   @Mixin private CommitOptions options;
+  @Mixin private IdempotencyOption idempotency;
   @Mixin private JsonOption json;
 
   @Override
@@ -25,7 +27,18 @@ public final class CommitCommand implements Subcommand {
       throw new CommandException(ExitCode.USAGE, "commit needs a message (-m)");
     }
     try (Workspace workspace = Workspaces.openWorkspace(invocation)) {
-      CommitRequest request = options.createRequest(invocation, workspace);
+      idempotency.runOnce(
+          invocation, "commit", json, workspace, caller -> commitChanges(invocation, workspace, caller));
+    }
+  }
+
+  private void commitChanges(Invocation invocation, Workspace workspace, Caller caller) {
+      if (idempotency.findKey() != null && workspace.findPendingRebase() != null) {
+        throw new CommandException(
+            ExitCode.USAGE,
+            "--idempotency-key cannot finish a rebase; run piton commit --resolved without it");
+      }
+      CommitRequest request = options.createRequest(invocation, workspace, caller);
       Workspaces.runAfterRebase(
           invocation,
           workspace,
@@ -42,6 +55,5 @@ public final class CommitCommand implements Subcommand {
             }
           });
       Workspaces.reportNewFiles(invocation, workspace);
-    }
   }
 }

@@ -1,5 +1,6 @@
 package dev.piton.cli.workspace;
 
+import dev.piton.api.Caller;
 import dev.piton.cli.framework.Invocation;
 import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.Workspace;
@@ -59,11 +60,11 @@ final class CommitOptions {
     return isResolved;
   }
 
-  CommitRequest createRequest(Invocation invocation, Workspace workspace) {
+  CommitRequest createRequest(Invocation invocation, Workspace workspace, Caller caller) {
     Workspaces.checkUnambiguousPaths(invocation, workspace, paths);
     Workspaces.checkUnambiguousGuards(invocation, workspace, requireUnchanged);
     return new CommitRequest(
-        invocation.getCaller(),
+        caller,
         Workspaces.findAuthor(invocation, author).orElseGet(() -> System.getProperty("user.name")),
         message,
         requireUnchanged,

@@ -1,5 +1,10 @@
 package dev.piton.cli.workspace;
 
+import dev.piton.workspace.state.LandRecord;
+import dev.piton.workspace.commit.KeyedDrafts;
+import dev.piton.model.PitonException;
+import dev.piton.model.ErrorCode;
+import dev.piton.api.KeyLookups;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.api.Repository;
@@ -47,6 +52,7 @@ public final class LandCommand implements Subcommand {
   private List<ChangesetId> requireOpen = new ArrayList<>();
 
   @Mixin private CommitOptions options;
+  @Mixin private IdempotencyOption idempotency;
   @Mixin private JsonOption json;
 
   @Override
@@ -55,22 +61,64 @@ public final class LandCommand implements Subcommand {
       if (options.needsWorkspace()) {
         throw new CommandException(
             ExitCode.USAGE,
-            "--draft lands a draft as it is, and takes only --require-unchanged, --require-open and --json");
+            "--draft lands a draft as it is, and takes only --require-unchanged, --require-open, --idempotency-key and --json");
       }
-      landDraft(invocation, draft);
+      ChangesetId id = draft;
+      runOnce(invocation, null, () -> landDraft(invocation, id));
       return;
     }
     if (!requireOpen.isEmpty()) {
       throw new CommandException(ExitCode.USAGE, "--require-open needs --draft");
     }
     try (Workspace workspace = Workspaces.openWorkspace(invocation)) {
-      CommitRequest request = options.createRequest(invocation, workspace);
-      Workspaces.runAfterRebase(
-          invocation, workspace, request, _ -> landChanges(invocation, workspace, request));
-      Workspaces.reportNewFiles(invocation, workspace);
+      runOnce(
+          invocation,
+          workspace,
+          () -> {
+            CommitRequest request = options.createRequest(invocation, workspace, invocation.getCaller());
+            Workspaces.runAfterRebase(
+                invocation, workspace, request, _ -> landChanges(invocation, workspace, request));
+            Workspaces.reportNewFiles(invocation, workspace);
+          });
       Workspaces.warnOfExposedFiles(invocation, workspace.getNewlyExposedPaths());
       Workspaces.warnOfSavedFiles(invocation, workspace);
     }
+  }
+
+  /** Runs {@code action} unless the key has landed. A pending land with the key is sent again. */
+  private void runOnce(Invocation invocation, @Nullable Workspace workspace, Runnable action) {
+    String key = idempotency.findKey();
+    LandRecord pending = workspace == null ? null : workspace.getState().pendingLand();
+    boolean isPending = pending != null && pending.request().idempotencyKey().equals(key);
+    if (isPending || !tryReplay(invocation, workspace)) {
+      try {
+        action.run();
+      } catch (PitonException e) {
+        // A concurrent run with other files may have taken the key.
+        if (e.getCode() != ErrorCode.INVALID_REQUEST || !tryReplay(invocation, workspace)) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private boolean tryReplay(Invocation invocation, @Nullable Workspace workspace) {
+    String key = idempotency.findKey();
+    LandResult.Landed landed =
+        key == null
+            ? null
+            : KeyLookups.FIND_LAND
+                .call(invocation.getRepository(), invocation.getCaller(), key)
+                .orElse(null);
+    if (landed == null) {
+      return false;
+    }
+    printResult(invocation, landed, null);
+    if (workspace != null) {
+      KeyedDrafts.tryMoveToResult(workspace, landed.changeset());
+      invocation.printWarning("any other local changes are not landed; they need another key");
+    }
+    return true;
   }
 
   private void landChanges(Invocation invocation, Workspace workspace, CommitRequest request) {
@@ -79,6 +127,7 @@ public final class LandCommand implements Subcommand {
         WorkspaceLander.landChanges(
             workspace,
             request,
+            idempotency.findKey(),
             earlier ->
                 invocation.printWarning(
                     "an earlier command's change landed as " + earlier.changeset()),
@@ -94,7 +143,7 @@ public final class LandCommand implements Subcommand {
     LandRequest request =
         WorkspaceLander.createDraftRequest(id, options.getRequireUnchanged(), requireOpen);
     Repository repository = invocation.getRepository();
-    LandResult result = repository.land(invocation.getCaller(), request);
+    LandResult result = repository.land(invocation.getCaller(), WorkspaceLander.replaceKey(request, idempotency.findKey()));
     LandResult.Landed earlier =
         result instanceof LandResult.Conflict ? EarlierLands.findLand(repository, request) : null;
     LandResult replay =

@@ -1,5 +1,6 @@
 package dev.piton.cli.workspace;
 
+import dev.piton.api.Caller;
 import dev.piton.api.Revision;
 import dev.piton.api.query.ConflictException;
 import dev.piton.cli.framework.CommandException;
@@ -42,28 +43,33 @@ public final class RevertCommand implements Subcommand {
       description = "Move despite conflicts, and write conflict markers into text files.")
   private boolean keepsConflicts;
 
+  @Mixin private IdempotencyOption idempotency;
   @Mixin private JsonOption json;
 
   @Override
   public void run(Invocation invocation) {
     Path root = Workspace.findRoot(invocation.getWorkingDirectory());
     if (!keepsConflicts && root == null) {
-      RevertDrafts revert = createRevert(invocation, findStateDirectory(invocation));
+      idempotency.runOnce(invocation, "revert", json, null, caller -> {
+      RevertDrafts revert = createRevert(invocation, caller, findStateDirectory(invocation));
       reportRevert(
           invocation,
           revert,
           () -> Workspaces.printChangeset(invocation, json, new Base(revert.revertOnMain(), null)));
+      });
       return;
     }
     try (Workspace workspace = Workspaces.openWorkspace(invocation)) {
+      idempotency.runOnce(invocation, "revert", json, workspace, caller -> {
       RevertDrafts revert =
-          createRevert(invocation, root == null ? null : root.resolve(Layout.METADATA));
+          createRevert(invocation, caller, root == null ? null : root.resolve(Layout.METADATA));
       reportRevert(
           invocation,
           revert,
           () ->
               Workspaces.printUpdate(
                   invocation, json, workspace, revert.moveToRevert(workspace, keepsConflicts)));
+      });
     } catch (ConflictException e) {
       throw Workspaces.describeConflict("the revert", e);
     }
@@ -91,11 +97,11 @@ public final class RevertCommand implements Subcommand {
     }
   }
 
-  private RevertDrafts createRevert(Invocation invocation, @Nullable Path recordDirectory) {
+  private RevertDrafts createRevert(Invocation invocation, Caller caller, @Nullable Path recordDirectory) {
     return new RevertDrafts(
         invocation.getRepository(),
         invocation.getQueries(),
-        invocation.getCaller(),
+        caller,
         reverted.resolveId(invocation.getRepository()),
         Workspaces.findAuthor(invocation, author).orElse(null),
         recordDirectory);

@@ -86,6 +86,11 @@ public final class Drafts {
 
   private static ChangesetId listDraft(
       Workspace workspace, Caller caller, String command, Change change) {
+    if (KeyedDrafts.hasKey(caller)) {
+      Repository repository = workspace.getRepository();
+      return KeyedDrafts.createDraft(
+          () -> repository.createDraft(caller, change), id -> hasChange(repository, id, change));
+    }
     try {
       return createOrReplaceDraft(workspace, caller, command, change);
     } catch (PitonException e) {

@@ -1,5 +1,6 @@
 package dev.piton.workspace.commit;
 
+import java.time.OffsetDateTime;
 import dev.piton.api.Blobs;
 import dev.piton.api.Change;
 import dev.piton.api.FileEdit;
@@ -37,6 +38,19 @@ public final class EarlierLands {
       }
       return null; // A restore has lost its base.
     }
+  }
+
+  /** Returns the changeset as which {@code draft} or a later draft of its change landed, or null. */
+  public static @Nullable ChangesetId findLanding(Repository repository, ChangesetId draft) {
+    OffsetDateTime draftTime = repository.readChangeset(draft).description().time();
+    return repository.getDrafts().readStatuses(List.of(draft)).stream()
+        .filter(status -> status.openDraft() == null && !status.landings().isEmpty())
+        .map(status -> status.landings().getLast())
+        .filter(landing ->
+            !repository.readChangeset(landing.draft()).description().time().isBefore(draftTime))
+        .map(landing -> landing.changeset())
+        .findFirst()
+        .orElse(null);
   }
 
   private static LandResult.@Nullable Landed findDraft(Repository repository, ChangesetId draft) {

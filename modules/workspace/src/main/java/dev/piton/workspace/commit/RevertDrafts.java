@@ -83,10 +83,12 @@ public final class RevertDrafts {
     Base base = workspace.getState().base();
     ChangesetId onto = base.isDraft() ? base.changeset() : repository.readMain().changeset();
     String key = base.isDraft() ? DRAFT_KEY : getMainKey();
-    Rebases rebases = new Rebases(workspace, queries, caller);
+    // The key names the revert, and neither its preview nor its rebase.
+    Caller unkeyed = new Caller(caller.subject(), caller.scope(), caller.token());
+    Rebases rebases = new Rebases(workspace, queries, unkeyed);
     if (!keepsConflicts) {
       return rebases.moveToNewDraft(
-          new DraftRewriter(repository).previewRevert(caller, reverted, onto),
+          new DraftRewriter(repository).previewRevert(unkeyed, reverted, onto),
           () -> ensureOpenDraft(key, onto, false));
     }
     ChangesetId draft;
@@ -180,6 +182,11 @@ public final class RevertDrafts {
    * It is therefore compared with a new revert, and replaced by that.
    */
   private ChangesetId ensureOpenDraft(String key, ChangesetId onto, boolean acceptsOlderBase) {
+    if (KeyedDrafts.hasKey(caller)) {
+      return KeyedDrafts.createDraft(
+          () -> queries.revertChangeset(caller, reverted, new Revision.Id(onto), author),
+          draft -> hasParent(draft, onto));
+    }
     ChangesetId first = findOrCreateDraft(key, onto);
     if (hasParent(first, onto)) {
       return first;

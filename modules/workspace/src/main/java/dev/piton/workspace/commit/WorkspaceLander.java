@@ -57,6 +57,9 @@ public final class WorkspaceLander {
   /** The recorded land, if it has succeeded and a local error kept the workspace at its base. */
   private @Nullable LandRecord unmovedRecord;
 
+  /** The user's idempotency key, which alone identifies a rerun. */
+  private @Nullable String key;
+
   private WorkspaceLander(Workspace workspace, CommitRequest request) {
     this.workspace = workspace;
     this.request = request;
@@ -64,7 +67,7 @@ public final class WorkspaceLander {
 
   /** Throws only if nothing of {@code request} landed. */
   public static LandOutcome landChanges(Workspace workspace, CommitRequest request) {
-    return landChanges(workspace, request, _ -> {}, _ -> {});
+    return landChanges(workspace, request, null, _ -> {}, _ -> {});
   }
 
   /**
@@ -74,9 +77,11 @@ public final class WorkspaceLander {
   public static LandOutcome landChanges(
       Workspace workspace,
       CommitRequest request,
+      @Nullable String idempotencyKey,
       Consumer<LandResult.Landed> earlierReporter,
       Consumer<LandOutcome> reporter) {
     WorkspaceLander lander = new WorkspaceLander(workspace, request);
+    lander.key = idempotencyKey;
     LandOutcome outcome = lander.land(earlierReporter);
     reporter.accept(outcome);
     try {
@@ -151,6 +156,16 @@ public final class WorkspaceLander {
         requireOpen);
   }
 
+  /** Returns {@code request} with the user's {@code key}, if there is one. */
+  public static LandRequest replaceKey(LandRequest request, @Nullable String key) {
+    return switch (request) {
+      case LandRequest.OfChange land when key != null -> new LandRequest.OfChange(key, land.change());
+      case LandRequest.OfDraft land when key != null ->
+          new LandRequest.OfDraft(key, land.draft(), land.requireUnchanged(), land.requireOpen());
+      default -> request;
+    };
+  }
+
   /**
    * Returns the result of the same command of release 0.2.0, whose key omitted the required paths,
    * or null. {@code draft} has landed, so this request cannot land it.
@@ -179,8 +194,10 @@ public final class WorkspaceLander {
     if (pending == null) {
       return landRequest();
     }
-    if ((isRerunOf(pending.command()) && selectsAllPaths(pending))
-        || (request.message() == null && !request.isPartial())) {
+    if (key != null
+        ? key.equals(pending.request().idempotencyKey())
+        : (isRerunOf(pending.command()) && selectsAllPaths(pending))
+            || (request.message() == null && !request.isPartial())) {
       LandOutcome outcome = sendRecord(pending, true);
       return outcome.result() instanceof LandResult.Landed
           ? new LandOutcome(outcome.result(), describeLaterEdits(outcome.warning()))
@@ -290,7 +307,7 @@ public final class WorkspaceLander {
     Base base = workspace.getState().base();
     if (!status.scan().changes().isEmpty()) {
       boolean repeatsCommand =
-          request.computeCommandDigest().equals(workspace.getState().landedMessage());
+          key == null && request.computeCommandDigest().equals(workspace.getState().landedMessage());
       LandOutcome outcome =
           sendNew(
               base.isDraft()
@@ -314,7 +331,7 @@ public final class WorkspaceLander {
       checkRequireUnchanged(base.changeset());
       return sendNew(createDraftRequest(base.changeset()), message);
     }
-    if (base.sequence() != null && isRerunOf(workspace.getState().landedMessage())) {
+    if (key == null && base.sequence() != null && isRerunOf(workspace.getState().landedMessage())) {
       return new LandOutcome(confirmLanded(base.changeset(), base.sequence()), null);
     }
     ContentReview.checkNoMasks(workspace, status, request);
@@ -363,7 +380,7 @@ public final class WorkspaceLander {
   private LandOutcome sendNew(LandRequest landRequest, String message) {
     LandRecord record =
         new LandRecord(
-            landRequest, message, request.computeCommandDigest(), request.computeClaimsDigest());
+            replaceKey(landRequest, key), message, request.computeCommandDigest(), request.computeClaimsDigest());
     // The landed paths stay unresolved until they have landed; the other selected ones are
     // unchanged.
     PathSelection selection = PathSelection.of(request.paths());
