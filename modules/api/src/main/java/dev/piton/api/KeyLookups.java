@@ -22,9 +22,12 @@ public final class KeyLookups {
           toOptionalCodec(
               new Codec<>(
                   (landed, encoder) ->
-                      encoder.writeDigest(landed.changeset().digest()).writeVarint(landed.sequence()),
+                      encoder
+                          .writeDigest(landed.changeset().digest())
+                          .writeVarint(landed.sequence()),
                   decoder ->
-                      new LandResult.Landed(decoder.readChangesetId(), decoder.readVarint(), true))));
+                      new LandResult.Landed(
+                          decoder.readChangesetId(), decoder.readVarint(), true))));
 
   /** Takes a key with {@link StoredDraftKeys#EXACT_PREFIX}, and returns its listed draft. */
   public static final ServiceMethod<String, Optional<ChangesetId>> FIND_DRAFT =
@@ -33,7 +36,8 @@ public final class KeyLookups {
           ServiceCall.Kind.WRITE,
           KEY,
           toOptionalCodec(
-              new Codec<>((id, encoder) -> encoder.writeDigest(id.digest()), Decoder::readChangesetId)));
+              new Codec<>(
+                  (id, encoder) -> encoder.writeDigest(id.digest()), Decoder::readChangesetId)));
 
   private KeyLookups() {}
 

@@ -22,6 +22,9 @@ public final class StoredDraftKeys {
   /** A key with this prefix names its draft whatever the base and the files are. */
   public static final String BASE_INDEPENDENT_PREFIX = "piton-any-base:";
 
+  /** A key with this prefix names its subject's draft whatever the author is, too. */
+  public static final String EXACT_PREFIX = "piton-exact:";
+
   private static final String ABANDONED_FORMAT =
       "Piton-Draft-Key names draft=%s, which is abandoned";
   private static final Pattern ABANDONED_PATTERN =
@@ -38,6 +41,9 @@ public final class StoredDraftKeys {
       return draft;
     }
     Description description = draft.description();
+    if (key.startsWith(EXACT_PREFIX)) {
+      return copyDraft(draft, description.time(), computeExactKey(description.subject(), key));
+    }
     Digest storedKey =
         key.startsWith(BASE_INDEPENDENT_PREFIX)
             ? Digest.compute(
@@ -51,6 +57,12 @@ public final class StoredDraftKeys {
                 .id()
                 .digest();
     return copyDraft(draft, description.time(), storedKey.toString());
+  }
+
+  /** Returns the stored form of {@code key}, which has {@link #EXACT_PREFIX}. */
+  public static String computeExactKey(String subject, String key) {
+    return Digest.compute(new Encoder().writeString(key).writeString(subject).toByteArray())
+        .toString();
   }
 
   public static @Nullable String findKey(Changeset draft) {

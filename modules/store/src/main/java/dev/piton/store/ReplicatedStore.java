@@ -34,6 +34,7 @@ import dev.piton.store.entry.UploadCommand;
 import dev.piton.store.land.Admission;
 import dev.piton.store.land.ChangeLocks;
 import dev.piton.store.land.DiskReserve;
+import dev.piton.store.land.KeyLookupHandlers;
 import dev.piton.store.land.ReplicaLander;
 import dev.piton.store.land.Uploader;
 import dev.piton.store.replication.LeaderRouter;
@@ -110,6 +111,7 @@ final class ReplicatedStore implements Store {
     uploadCollector = new UploadCollector(storage, machine, logClient, admission);
     draftRepair = new StaleDraftRepair(storage, logClient);
     services = new StoreServices(logClient, router);
+    KeyLookupHandlers.addHandlers(services.getRegistry(), storage, logClient);
     versionThread =
         Thread.ofVirtual().name("piton-cluster-version").start(this::awaitHistoryAndVersion);
   }

@@ -6,6 +6,8 @@ import dev.piton.api.Change;
 import dev.piton.api.FileEdit;
 import dev.piton.api.LandRequest;
 import dev.piton.api.Repository;
+import dev.piton.api.Revision;
+import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.PathSelection;
 import dev.piton.model.PitonException;
@@ -25,6 +27,7 @@ import dev.piton.workspace.scan.MovedMarks;
 import dev.piton.workspace.scan.ScanResult;
 import dev.piton.workspace.scan.WorkspaceScanner;
 import dev.piton.workspace.scan.WorkspaceStatus;
+import dev.piton.workspace.state.Base;
 import dev.piton.workspace.state.BootId;
 import dev.piton.workspace.state.CommitAttempts;
 import dev.piton.workspace.state.ExposedEntry;
@@ -40,6 +43,7 @@ import dev.piton.workspace.state.UnmovedDraft;
 import dev.piton.workspace.state.WorkspaceException;
 import dev.piton.workspace.state.WorkspaceState;
 import dev.piton.workspace.update.Discarder;
+import dev.piton.workspace.update.LostBase;
 import dev.piton.workspace.update.UpdateRequest;
 import dev.piton.workspace.update.UpdateResult;
 import dev.piton.workspace.update.Updater;
@@ -517,6 +521,41 @@ public final class Workspace implements AutoCloseable {
   public UpdateResult update(UpdateRequest request) {
     checkNoPendingLand();
     return moveBase(request, UnaryOperator.identity());
+  }
+
+  /**
+   * As {@link #update}, from a base that the server has lost. The files that cannot be replaced
+   * stay as they are, and are the conflicts.
+   */
+  public UpdateResult updateFromLostBase(Revision revision, boolean keepsConflicts) {
+    checkNoPendingLand();
+    ChangesetId target = revision.resolveId(getRepository());
+    LostBase files = LostBase.compareFiles(locked, state, getRepository(), target);
+    if (!files.keptPaths().isEmpty() && !keepsConflicts) {
+      throw new PitonException(
+          ErrorCode.CONFLICT,
+          "%s, so %s cannot be merged; nothing was changed, and --merge keeps those files for review"
+              .formatted(
+                  LostBase.describeLoss(state.base().changeset()),
+                  WorkspaceException.describePaths(files.keptPaths())));
+    }
+    // Every difference is a local change from here on, so a crash must leave it unresolved.
+    Set<RepositoryPath> unresolvedPaths = new TreeSet<>(state.unresolvedPaths());
+    unresolvedPaths.addAll(files.keptPaths());
+    unresolvedPaths.addAll(files.replaceablePaths());
+    Base base = new Base(target, getRepository().readChangeset(target).sequence());
+    // No index has the new generation, so the scan lists the target's.
+    writeState(
+        WorkspaceState.of(base, state.paths(), WorkspaceState.createGeneration())
+            .withUnresolvedPaths(unresolvedPaths));
+    if (!files.replaceablePaths().isEmpty()) {
+      discardChanges(files.replaceablePaths(), false);
+    }
+    // The lost ignore rules may have hidden a new file.
+    Set<RepositoryPath> reviewedPaths = new TreeSet<>(getStatus().listNewFiles());
+    reviewedPaths.addAll(state.unresolvedPaths());
+    writeState(state.withUnresolvedPaths(reviewedPaths));
+    return new UpdateResult(base, files.replaceablePaths().size(), List.of(), files.keptPaths());
   }
 
   /** As {@link #update}, for a commit or a land, which also clears the pending land. */

@@ -75,6 +75,7 @@ class PendingLandTest extends WorkspaceFixture {
                 WorkspaceLander.landChanges(
                     workspace,
                     createRequest("token", "absent"),
+                    null,
                     earlier -> {
                       assertThat(workspace.getState().pendingLand()).isNotNull();
                       reported.add(earlier);
@@ -105,6 +106,7 @@ class PendingLandTest extends WorkspaceFixture {
                 WorkspaceLander.landChanges(
                     workspace,
                     createCommit("m"),
+                    null,
                     _ -> {},
                     _ -> {
                       throw new IllegalStateException("killed");
@@ -274,6 +276,7 @@ class PendingLandTest extends WorkspaceFixture {
                 WorkspaceLander.landChanges(
                     workspace,
                     createCommit("m"),
+                    null,
                     _ -> {},
                     _ -> {
                       throw new IllegalStateException("killed");

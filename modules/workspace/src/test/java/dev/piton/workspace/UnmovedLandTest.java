@@ -250,6 +250,7 @@ class UnmovedLandTest extends WorkspaceFixture {
                 WorkspaceLander.landChanges(
                     workspace,
                     createCommit("first"),
+                    null,
                     _ -> {},
                     _ -> {
                       throw new IllegalStateException("killed");

@@ -9,6 +9,8 @@ import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.testing.InMemoryRepository;
 import dev.piton.workspace.commit.CommitRequest;
+import dev.piton.workspace.commit.WorkspaceLander;
+import dev.piton.workspace.files.SystemCalls;
 import dev.piton.workspace.update.UpdateRequest;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,6 +25,36 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class UpdateTest extends WorkspaceFixture {
+  @Test
+  void updateFromALostBaseKeepsEditsAndWhatOnlyTheWorkspaceHas() throws IOException {
+    checkOut(Map.of("edited", "file:1", "lost", "file:only here", "moved", "file:old"));
+    writeFile("edited", "2");
+    TestRepository restored = new TestRepository();
+    restored.replaceFiles(Map.of("moved", "file:old"));
+    restored.replaceFiles(Map.of("edited", "file:1", "moved", "file:new", "added", "file:3"));
+
+    try (Workspace workspace = Workspace.open(getRoot(), () -> restored, SystemCalls.getNative())) {
+      assertThatThrownBy(() -> workspace.updateFromLostBase(Revision.main(), false))
+          .hasMessageContainingAll("restore", "\"lost\"");
+      assertThat(workspace.updateFromLostBase(Revision.main(), true).conflictPaths())
+          .isEqualTo(toPaths("lost"));
+      assertThat(workspace.getStatus().unresolvedPaths()).isEqualTo(toPaths("lost"));
+      WorkspaceLander.landChanges(workspace, createResolution());
+    }
+
+    assertThat(restored.readFiles(restored.readMain().changeset()))
+        .isEqualTo(
+            Map.of(
+                "edited",
+                "file:2",
+                "lost",
+                "file:only here",
+                "moved",
+                "file:new",
+                "added",
+                "file:3"));
+  }
+
   @Test
   void followsARandomHistoryExactly() throws IOException {
     Random random = new Random(2);

@@ -3,7 +3,6 @@ package dev.piton.cli.workspace;
 import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.Subcommand;
 import dev.piton.model.RepositoryPath;
-import dev.piton.workspace.Workspace;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -31,9 +30,11 @@ public final class AddCommand implements Subcommand {
 
   @Override
   public void run(Invocation invocation) {
-    try (Workspace workspace = Workspaces.openWorkspace(invocation)) {
-      Workspaces.checkUnambiguousPaths(invocation, workspace, paths);
-      workspace.addPaths(paths, isForced);
-    }
+    Workspaces.runInWorkspace(
+        invocation,
+        workspace -> {
+          Workspaces.checkUnambiguousPaths(invocation, workspace, paths);
+          workspace.addPaths(paths, isForced);
+        });
   }
 }

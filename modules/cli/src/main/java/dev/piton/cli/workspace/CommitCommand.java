@@ -26,34 +26,40 @@ public final class CommitCommand implements Subcommand {
     if (!options.hasMessage() && !options.isResolved()) {
       throw new CommandException(ExitCode.USAGE, "commit needs a message (-m)");
     }
-    try (Workspace workspace = Workspaces.openWorkspace(invocation)) {
-      idempotency.runOnce(
-          invocation, "commit", json, workspace, caller -> commitChanges(invocation, workspace, caller));
-    }
+    Workspaces.runInWorkspace(
+        invocation,
+        workspace -> {
+          idempotency.runOnce(
+              invocation,
+              "commit",
+              json,
+              workspace,
+              caller -> commitChanges(invocation, workspace, caller));
+        });
   }
 
   private void commitChanges(Invocation invocation, Workspace workspace, Caller caller) {
-      if (idempotency.findKey() != null && workspace.findPendingRebase() != null) {
-        throw new CommandException(
-            ExitCode.USAGE,
-            "--idempotency-key cannot finish a rebase; run piton commit --resolved without it");
-      }
-      CommitRequest request = options.createRequest(invocation, workspace, caller);
-      Workspaces.runAfterRebase(
-          invocation,
-          workspace,
-          request,
-          hasRebased -> {
-            Base result =
-                hasRebased && workspace.getStatusOf(request.paths()).scan().changes().isEmpty()
-                    ? workspace.getState().base()
-                    : new Base(Drafts.commitChanges(workspace, request), null);
-            Workspaces.printChangeset(invocation, json, result);
-            if (!result.equals(workspace.getState().base())) {
-              invocation.printWarning(
-                  "the workspace still cannot move to its last land, so it keeps its base and its edits");
-            }
-          });
-      Workspaces.reportNewFiles(invocation, workspace);
+    if (idempotency.findKey() != null && workspace.findPendingRebase() != null) {
+      throw new CommandException(
+          ExitCode.USAGE,
+          "--idempotency-key cannot finish a rebase; run piton commit --resolved without it");
+    }
+    CommitRequest request = options.createRequest(invocation, workspace, caller);
+    Workspaces.runAfterRebase(
+        invocation,
+        workspace,
+        request,
+        hasRebased -> {
+          Base result =
+              hasRebased && workspace.getStatusOf(request.paths()).scan().changes().isEmpty()
+                  ? workspace.getState().base()
+                  : new Base(Drafts.commitChanges(workspace, request), null);
+          Workspaces.printChangeset(invocation, json, result);
+          if (!result.equals(workspace.getState().base())) {
+            invocation.printWarning(
+                "the workspace still cannot move to its last land, so it keeps its base and its edits");
+          }
+        });
+    Workspaces.reportNewFiles(invocation, workspace);
   }
 }

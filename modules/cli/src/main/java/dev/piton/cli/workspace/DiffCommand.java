@@ -77,7 +77,7 @@ public final class DiffCommand implements Subcommand {
     } else if (to != null) {
       throw new CommandException(ExitCode.USAGE, "--to needs --from");
     } else {
-      diffWorkspace(invocation);
+      Workspaces.runInWorkspace(invocation, workspace -> diffWorkspace(invocation, workspace));
     }
   }
 
@@ -116,11 +116,10 @@ public final class DiffCommand implements Subcommand {
         .printWarnings("at either revision");
   }
 
-  private void diffWorkspace(Invocation invocation) throws IOException {
+  private void diffWorkspace(Invocation invocation, Workspace workspace) throws IOException {
     record Report(ChangesetId from, List<StatusCommand.File> files) {}
     PathSelection selection = paths.isEmpty() ? PathSelection.ALL : PathSelection.of(paths);
-    try (Workspace workspace = Workspaces.openWorkspace(invocation);
-        LocalFiles localFiles = workspace.openLocalFiles()) {
+    try (LocalFiles localFiles = workspace.openLocalFiles()) {
       ChangesetId base = workspace.getState().base().changeset();
       WorkspaceStatus status = workspace.getStatus();
       List<StatusCommand.File> files =

@@ -4,7 +4,6 @@ import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.JsonOption;
 import dev.piton.cli.framework.Subcommand;
 import dev.piton.model.RepositoryPath;
-import dev.piton.workspace.Workspace;
 import dev.piton.workspace.scan.WorkspaceStatus;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,18 +36,21 @@ public final class DiscardCommand implements Subcommand {
   @Override
   public void run(Invocation invocation) {
     record Report(List<StatusCommand.File> files) {}
-    try (Workspace workspace = Workspaces.openWorkspace(invocation)) {
-      Workspaces.checkUnambiguousPaths(invocation, workspace, paths);
-      List<StatusCommand.File> files =
-          StatusCommand.listFiles(
-              new WorkspaceStatus(workspace.discardChanges(paths, isDryRun), Map.of(), List.of()));
-      if (json.isEnabled()) {
-        invocation.getStdout().printJson(new Report(files));
-      } else {
-        files.forEach(file -> invocation.getStdout().printLine(StatusCommand.formatFile(file)));
-      }
-      Workspaces.warnOfExposedFiles(invocation, workspace.getNewlyExposedPaths());
-      Workspaces.warnOfSavedFiles(invocation, workspace);
-    }
+    Workspaces.runInWorkspace(
+        invocation,
+        workspace -> {
+          Workspaces.checkUnambiguousPaths(invocation, workspace, paths);
+          List<StatusCommand.File> files =
+              StatusCommand.listFiles(
+                  new WorkspaceStatus(
+                      workspace.discardChanges(paths, isDryRun), Map.of(), List.of()));
+          if (json.isEnabled()) {
+            invocation.getStdout().printJson(new Report(files));
+          } else {
+            files.forEach(file -> invocation.getStdout().printLine(StatusCommand.formatFile(file)));
+          }
+          Workspaces.warnOfExposedFiles(invocation, workspace.getNewlyExposedPaths());
+          Workspaces.warnOfSavedFiles(invocation, workspace);
+        });
   }
 }

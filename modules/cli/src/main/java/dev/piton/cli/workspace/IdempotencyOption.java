@@ -31,7 +31,8 @@ final class IdempotencyOption {
 
   @Nullable String findKey() {
     if (key != null
-        && (key.isEmpty() || Utf8.countBytes("--idempotency-key", key) > Limits.MAX_IDEMPOTENCY_KEY_BYTES)) {
+        && (key.isEmpty()
+            || Utf8.countBytes("--idempotency-key", key) > Limits.MAX_IDEMPOTENCY_KEY_BYTES)) {
       throw new CommandException(
           ExitCode.USAGE,
           "--idempotency-key needs 1 to " + Limits.MAX_IDEMPOTENCY_KEY_BYTES + " bytes");

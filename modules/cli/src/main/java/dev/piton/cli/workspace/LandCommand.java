@@ -1,9 +1,5 @@
 package dev.piton.cli.workspace;
 
-import dev.piton.workspace.state.LandRecord;
-import dev.piton.workspace.commit.KeyedDrafts;
-import dev.piton.model.PitonException;
-import dev.piton.model.ErrorCode;
 import dev.piton.api.KeyLookups;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
@@ -15,13 +11,17 @@ import dev.piton.cli.framework.JsonOption;
 import dev.piton.cli.framework.Output;
 import dev.piton.cli.framework.Subcommand;
 import dev.piton.model.ChangesetId;
+import dev.piton.model.ErrorCode;
+import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.Workspace;
 import dev.piton.workspace.commit.CommitRequest;
 import dev.piton.workspace.commit.EarlierLands;
+import dev.piton.workspace.commit.KeyedDrafts;
 import dev.piton.workspace.commit.LandOutcome;
 import dev.piton.workspace.commit.WorkspaceLander;
 import dev.piton.workspace.state.Base;
+import dev.piton.workspace.state.LandRecord;
 import dev.piton.workspace.state.WorkspaceException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -70,19 +70,25 @@ public final class LandCommand implements Subcommand {
     if (!requireOpen.isEmpty()) {
       throw new CommandException(ExitCode.USAGE, "--require-open needs --draft");
     }
-    try (Workspace workspace = Workspaces.openWorkspace(invocation)) {
-      runOnce(
-          invocation,
-          workspace,
-          () -> {
-            CommitRequest request = options.createRequest(invocation, workspace, invocation.getCaller());
-            Workspaces.runAfterRebase(
-                invocation, workspace, request, _ -> landChanges(invocation, workspace, request));
-            Workspaces.reportNewFiles(invocation, workspace);
-          });
-      Workspaces.warnOfExposedFiles(invocation, workspace.getNewlyExposedPaths());
-      Workspaces.warnOfSavedFiles(invocation, workspace);
-    }
+    Workspaces.runInWorkspace(
+        invocation,
+        workspace -> {
+          runOnce(
+              invocation,
+              workspace,
+              () -> {
+                CommitRequest request =
+                    options.createRequest(invocation, workspace, invocation.getCaller());
+                Workspaces.runAfterRebase(
+                    invocation,
+                    workspace,
+                    request,
+                    _ -> landChanges(invocation, workspace, request));
+                Workspaces.reportNewFiles(invocation, workspace);
+              });
+          Workspaces.warnOfExposedFiles(invocation, workspace.getNewlyExposedPaths());
+          Workspaces.warnOfSavedFiles(invocation, workspace);
+        });
   }
 
   /** Runs {@code action} unless the key has landed. A pending land with the key is sent again. */
@@ -143,7 +149,9 @@ public final class LandCommand implements Subcommand {
     LandRequest request =
         WorkspaceLander.createDraftRequest(id, options.getRequireUnchanged(), requireOpen);
     Repository repository = invocation.getRepository();
-    LandResult result = repository.land(invocation.getCaller(), WorkspaceLander.replaceKey(request, idempotency.findKey()));
+    LandResult result =
+        repository.land(
+            invocation.getCaller(), WorkspaceLander.replaceKey(request, idempotency.findKey()));
     LandResult.Landed earlier =
         result instanceof LandResult.Conflict ? EarlierLands.findLand(repository, request) : null;
     LandResult replay =

@@ -50,26 +50,42 @@ public final class RevertCommand implements Subcommand {
   public void run(Invocation invocation) {
     Path root = Workspace.findRoot(invocation.getWorkingDirectory());
     if (!keepsConflicts && root == null) {
-      idempotency.runOnce(invocation, "revert", json, null, caller -> {
-      RevertDrafts revert = createRevert(invocation, caller, findStateDirectory(invocation));
-      reportRevert(
+      idempotency.runOnce(
           invocation,
-          revert,
-          () -> Workspaces.printChangeset(invocation, json, new Base(revert.revertOnMain(), null)));
-      });
+          "revert",
+          json,
+          null,
+          caller -> {
+            RevertDrafts revert = createRevert(invocation, caller, findStateDirectory(invocation));
+            reportRevert(
+                invocation,
+                revert,
+                () ->
+                    Workspaces.printChangeset(
+                        invocation, json, new Base(revert.revertOnMain(), null)));
+          });
       return;
     }
     try (Workspace workspace = Workspaces.openWorkspace(invocation)) {
-      idempotency.runOnce(invocation, "revert", json, workspace, caller -> {
-      RevertDrafts revert =
-          createRevert(invocation, caller, root == null ? null : root.resolve(Layout.METADATA));
-      reportRevert(
+      idempotency.runOnce(
           invocation,
-          revert,
-          () ->
-              Workspaces.printUpdate(
-                  invocation, json, workspace, revert.moveToRevert(workspace, keepsConflicts)));
-      });
+          "revert",
+          json,
+          workspace,
+          caller -> {
+            RevertDrafts revert =
+                createRevert(
+                    invocation, caller, root == null ? null : root.resolve(Layout.METADATA));
+            reportRevert(
+                invocation,
+                revert,
+                () ->
+                    Workspaces.printUpdate(
+                        invocation,
+                        json,
+                        workspace,
+                        revert.moveToRevert(workspace, keepsConflicts)));
+          });
     } catch (ConflictException e) {
       throw Workspaces.describeConflict("the revert", e);
     }
@@ -97,7 +113,8 @@ public final class RevertCommand implements Subcommand {
     }
   }
 
-  private RevertDrafts createRevert(Invocation invocation, Caller caller, @Nullable Path recordDirectory) {
+  private RevertDrafts createRevert(
+      Invocation invocation, Caller caller, @Nullable Path recordDirectory) {
     return new RevertDrafts(
         invocation.getRepository(),
         invocation.getQueries(),

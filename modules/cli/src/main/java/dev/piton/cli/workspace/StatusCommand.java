@@ -2,27 +2,38 @@ package dev.piton.cli.workspace;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.piton.api.Repository;
+import dev.piton.cli.framework.CommandException;
 import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.JsonOption;
 import dev.piton.cli.framework.Output;
 import dev.piton.cli.framework.Subcommand;
 import dev.piton.cli.read.ChangesetText;
 import dev.piton.model.ChangesetId;
+import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.Workspace;
+import dev.piton.workspace.commit.EarlierLands;
 import dev.piton.workspace.scan.LocalChange;
 import dev.piton.workspace.scan.WorkspaceStatus;
 import dev.piton.workspace.state.FileVersion;
 import dev.piton.workspace.state.WorkspaceState;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
 @Command(name = "status", description = "List the workspace's local changes.")
 public final class StatusCommand implements Subcommand {
+  private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(1);
+
   /**
    * {@code mode} is null for a deletion, {@code oldMode} for an addition, and {@code from} unless
    * renamed.
@@ -39,6 +50,7 @@ public final class StatusCommand implements Subcommand {
   record Report(
       ChangesetId changeset,
       @Nullable Long sequence,
+      @Nullable ChangesetId landedAs,
       List<RepositoryPath> paths,
       List<File> files,
       List<RepositoryPath> unresolved,
@@ -54,35 +66,62 @@ public final class StatusCommand implements Subcommand {
 
   @Override
   public void run(Invocation invocation) {
-    try (Workspace workspace = Workspaces.openWorkspace(invocation)) {
-      WorkspaceState state = workspace.getState();
-      WorkspaceStatus status = workspace.getStatus();
-      Report report =
-          new Report(
-              state.base().changeset(),
-              state.base().sequence(),
-              state.paths(),
-              listFiles(status),
-              status.unresolvedPaths(),
-              status.uncertainMoves().entrySet().stream()
-                  .map(move -> new Move(move.getKey(), move.getValue()))
-                  .toList(),
-              List.copyOf(status.masks().keySet()),
-              status.scan().outsidePaths(),
-              status.scan().nestedPaths(),
-              status.scan().exposedPaths(),
-              // Such a name has unpaired surrogates, which JSON cannot hold.
-              status.scan().unsupportedPaths().stream()
-                  .map(path -> new String(path.getBytes(UTF_8), UTF_8))
-                  .toList(),
-              state.pendingLand() != null);
-      if (json.isEnabled()) {
-        invocation.getStdout().printJson(report);
-      } else {
-        printText(invocation.getStdout(), report);
-      }
-      workspace.markRebootReported();
-      workspace.markReported(status.uncertainMoves().keySet());
+    Workspaces.runInWorkspace(
+        invocation,
+        workspace -> {
+          WorkspaceState state = workspace.getState();
+          WorkspaceStatus status = workspace.getStatus();
+          Report report =
+              new Report(
+                  state.base().changeset(),
+                  state.base().sequence(),
+                  state.base().isDraft() ? findLanding(workspace) : null,
+                  state.paths(),
+                  listFiles(status),
+                  status.unresolvedPaths(),
+                  status.uncertainMoves().entrySet().stream()
+                      .map(move -> new Move(move.getKey(), move.getValue()))
+                      .toList(),
+                  List.copyOf(status.masks().keySet()),
+                  status.scan().outsidePaths(),
+                  status.scan().nestedPaths(),
+                  status.scan().exposedPaths(),
+                  // Such a name has unpaired surrogates, which JSON cannot hold.
+                  status.scan().unsupportedPaths().stream()
+                      .map(path -> new String(path.getBytes(UTF_8), UTF_8))
+                      .toList(),
+                  state.pendingLand() != null);
+          if (json.isEnabled()) {
+            invocation.getStdout().printJson(report);
+          } else {
+            printText(invocation.getStdout(), report);
+          }
+          workspace.markRebootReported();
+          workspace.markReported(status.uncertainMoves().keySet());
+        });
+  }
+
+  /** Returns null if the server does not answer soon, since a status needs none. */
+  private static @Nullable ChangesetId findLanding(Workspace workspace) {
+    ChangesetId draft = workspace.getState().base().changeset();
+    Repository repository;
+    try {
+      repository = workspace.getRepository();
+    } catch (CommandException | PitonException _) {
+      return null;
+    }
+    FutureTask<@Nullable ChangesetId> lookup =
+        new FutureTask<>(() -> EarlierLands.findLanding(repository, draft));
+    Thread.ofVirtual().start(lookup);
+    try {
+      return lookup.get(LOOKUP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (ExecutionException | TimeoutException _) {
+      return null;
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      return null;
+    } finally {
+      lookup.cancel(true);
     }
   }
 
@@ -123,6 +162,9 @@ public final class StatusCommand implements Subcommand {
         report.sequence() == null
             ? "At draft " + report.changeset()
             : "At changeset " + report.changeset() + " (sequence " + report.sequence() + ")");
+    if (report.landedAs() != null) {
+      output.printLine("It has landed as " + report.landedAs() + "; piton update moves to main.");
+    }
     if (report.pendingLand()) {
       output.printLine("A land is not settled; run piton land again.");
     }

@@ -4,13 +4,18 @@ import dev.piton.api.Revision;
 import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.JsonOption;
 import dev.piton.cli.framework.Subcommand;
+import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.Workspace;
+import dev.piton.workspace.commit.EarlierLands;
 import dev.piton.workspace.state.Base;
 import dev.piton.workspace.state.WorkspaceException;
+import dev.piton.workspace.update.LostBase;
 import dev.piton.workspace.update.UpdateRequest;
+import dev.piton.workspace.update.UpdateResult;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -45,21 +50,40 @@ public final class UpdateCommand implements Subcommand {
     try (Workspace workspace = Workspaces.openWorkspace(invocation)) {
       workspace.checkNoPendingLand();
       Base base = workspace.getState().base();
-      if (revision == null && base.isDraft() && addedPaths.isEmpty()) {
-        throw new WorkspaceException(
-            "the workspace is at draft "
-                + base.changeset()
-                + "; piton rebase moves the draft, and piton update --rev main leaves it");
+      UpdateResult result;
+      try {
+        result =
+            workspace.update(
+                new UpdateRequest(selectTarget(workspace), addedPaths, keepsConflicts, _ -> false));
+      } catch (PitonException e) {
+        if (!LostBase.isCause(e, workspace.getRepository(), base.changeset())) {
+          throw e;
+        } else if (!addedPaths.isEmpty()) {
+          throw Workspaces.describeLostBase(base);
+        }
+        result =
+            workspace.updateFromLostBase(
+                Objects.requireNonNullElse(revision, Revision.main()), keepsConflicts);
+        invocation.printWarning(
+            LostBase.describeLoss(base.changeset()) + "; local edits were kept");
       }
-      Revision target =
-          revision != null
-              ? revision
-              : addedPaths.isEmpty() ? Revision.main() : new Revision.Id(base.changeset());
-      Workspaces.printUpdate(
-          invocation,
-          json,
-          workspace,
-          workspace.update(new UpdateRequest(target, addedPaths, keepsConflicts, _ -> false)));
+      Workspaces.printUpdate(invocation, json, workspace, result);
     }
+  }
+
+  private Revision selectTarget(Workspace workspace) {
+    Base base = workspace.getState().base();
+    if (revision != null) {
+      return revision;
+    } else if (!addedPaths.isEmpty()) {
+      return new Revision.Id(base.changeset());
+    } else if (base.isDraft()
+        && EarlierLands.findLanding(workspace.getRepository(), base.changeset()) == null) {
+      throw new WorkspaceException(
+          "the workspace is at draft "
+              + base.changeset()
+              + "; piton rebase moves the draft, and piton update --rev main leaves it");
+    }
+    return Revision.main();
   }
 }

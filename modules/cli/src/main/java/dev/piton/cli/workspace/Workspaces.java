@@ -11,6 +11,7 @@ import dev.piton.cli.framework.JsonOption;
 import dev.piton.cli.framework.Output;
 import dev.piton.cli.framework.TerminalText;
 import dev.piton.model.ChangesetId;
+import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.security.UnverifiedTokens;
@@ -20,6 +21,7 @@ import dev.piton.workspace.commit.Rebases;
 import dev.piton.workspace.scan.WorkspaceStatus;
 import dev.piton.workspace.state.Base;
 import dev.piton.workspace.state.WorkspaceException;
+import dev.piton.workspace.update.LostBase;
 import dev.piton.workspace.update.UpdateResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,6 +37,11 @@ import org.jspecify.annotations.Nullable;
 /** What the workspace commands share. */
 final class Workspaces {
   private static final int MAX_LISTED_FILE_COUNT = 1000;
+
+  @FunctionalInterface
+  interface Action<E extends Exception> {
+    void run(Workspace workspace) throws E;
+  }
 
   private Workspaces() {}
 
@@ -52,6 +59,28 @@ final class Workspaces {
       workspace.close();
       throw e;
     }
+  }
+
+  /** Runs {@code action} in the workspace, and names the remedy if the server has lost its base. */
+  static <E extends Exception> void runInWorkspace(Invocation invocation, Action<E> action)
+      throws E {
+    try (Workspace workspace = openWorkspace(invocation)) {
+      try {
+        action.run(workspace);
+      } catch (PitonException e) {
+        Base base = workspace.getState().base();
+        throw e.getCode() == ErrorCode.NOT_FOUND
+                && LostBase.isCause(e, workspace.getRepository(), base.changeset())
+            ? describeLostBase(base)
+            : e;
+      }
+    }
+  }
+
+  static WorkspaceException describeLostBase(Base base) {
+    return new WorkspaceException(
+        LostBase.describeLoss(base.changeset())
+            + "; piton update --merge moves to main and keeps your edits");
   }
 
   static Rebases createRebases(Invocation invocation, Workspace workspace) {

@@ -22,14 +22,17 @@ public final class KeyLookupHandlers {
           MainTable main = storage.getMain();
           return Optional.ofNullable(main.findKeyRecord(RequestDigests.computeKey(caller, key)))
               .map(land ->
-                  new LandResult.Landed(main.readChangesetId(land.sequence()), land.sequence(), true));
+                  new LandResult.Landed(
+                      main.readChangesetId(land.sequence()), land.sequence(), true));
         });
     registry.addHandler(
         KeyLookups.FIND_DRAFT,
         (caller, key) -> {
           logClient.awaitReadIndex();
           return Optional.ofNullable(
-                  storage.getDrafts().findRowByKey(StoredDraftKeys.computeExactKey(caller.subject(), key).toString()))
+                  storage
+                      .getDrafts()
+                      .findRowByKey(StoredDraftKeys.computeExactKey(caller.subject(), key)))
               .map(DraftIndex.Row::id);
         });
   }

@@ -15,11 +15,12 @@ final class RequestDigests {
 
   /** Keys belong to a subject. */
   static Digest computeKey(Caller caller, LandRequest request) {
+    return computeKey(caller, request.idempotencyKey());
+  }
+
+  static Digest computeKey(Caller caller, String idempotencyKey) {
     return Digest.compute(
-        new Encoder()
-            .writeString(caller.subject())
-            .writeString(request.idempotencyKey())
-            .toByteArray());
+        new Encoder().writeString(caller.subject()).writeString(idempotencyKey).toByteArray());
   }
 
   /** Equal for two requests that mean the same, whether their content is inline or uploaded. */

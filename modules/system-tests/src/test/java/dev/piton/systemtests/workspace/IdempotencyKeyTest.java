@@ -28,7 +28,10 @@ class IdempotencyKeyTest {
   }
 
   private static CommandResult runIn(Path directory, String command) {
-    return CLUSTER.createCommand((Object[]) command.split(" ")).inDirectory(directory).runSuccessfully();
+    return CLUSTER
+        .createCommand((Object[]) command.split(" "))
+        .inDirectory(directory)
+        .runSuccessfully();
   }
 
   private static List<String> listOpenDrafts(String path) {
@@ -53,7 +56,10 @@ class IdempotencyKeyTest {
       assertThat(rerun.stderr()).contains("replayed");
     }
 
-    assertThat(runIn(equal, "status").getStdout().lines()).singleElement().asString().contains(id.strip());
+    assertThat(runIn(equal, "status").getStdout().lines())
+        .singleElement()
+        .asString()
+        .contains(id.strip());
     assertThat(other.resolve(name + "/a")).hasContent("2");
     assertThat(runIn(first, "status").getStdout()).contains(name + "/later");
     assertThat(listOpenDrafts(name)).hasSize(name.equals("commit") ? 1 : 0);
@@ -72,7 +78,8 @@ class IdempotencyKeyTest {
 
     assertThat(
             workspaces.parallelStream()
-                .map(workspace -> runIn(workspace, name + " -m m --idempotency-key race").getStdout())
+                .map(workspace ->
+                    runIn(workspace, name + " -m m --idempotency-key race").getStdout())
                 .distinct())
         .hasSize(1);
   }
@@ -95,7 +102,8 @@ class IdempotencyKeyTest {
   @Test
   void rerunOfAnAbandonedRevertListsNothing() throws IOException {
     CLUSTER.getApi().landFiles("m", Map.of("revert/a", "0"));
-    String command = "revert --idempotency-key undo " + CLUSTER.getApi().landFiles("m", Map.of("revert/a", "1"));
+    String command =
+        "revert --idempotency-key undo " + CLUSTER.getApi().landFiles("m", Map.of("revert/a", "1"));
     Path workspace = createEditedWorkspace("revert", "1");
     String id = runIn(workspace, command).getStdout();
     assertThat(workspace.resolve("revert/a")).hasContent("0");

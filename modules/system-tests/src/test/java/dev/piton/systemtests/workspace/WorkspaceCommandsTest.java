@@ -184,6 +184,23 @@ class WorkspaceCommandsTest {
   }
 
   @Test
+  void updateLeavesADraftOnceAQueueHasLandedItsRebase() throws IOException {
+    CLUSTER.getApi().landFiles("m", Map.of("queued/a", "1"));
+    Path workspace = checkOut("queued");
+    Files.writeString(workspace.resolve("queued/a"), "2");
+    String draft = runIn(workspace, 0, "commit", "-m", "m").getStdout().strip();
+    assertThat(runIn(workspace, 0, "status").getStdout()).doesNotContain("landed");
+    runIn(workspace, 1, "update");
+    CLUSTER.getApi().landFiles("m", Map.of("queued/b", "1"));
+    String rebased =
+        CLUSTER.createCommand("rebase", "--draft", draft).runSuccessfully().getStdout().strip();
+    String landed = runIn(workspace, 0, "land", "--draft", rebased).getStdout().strip();
+
+    assertThat(runIn(workspace, 0, "status").getStdout()).contains("landed as " + landed);
+    assertThat(runIn(workspace, 0, "update").getStdout()).contains(landed);
+  }
+
+  @Test
   void emptyPathIsAUsageError() throws IOException {
     CLUSTER.getApi().landFiles("m", Map.of("empty/a", "1"));
     Path workspace = checkOut("empty");

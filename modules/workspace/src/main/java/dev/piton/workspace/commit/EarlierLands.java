@@ -1,6 +1,5 @@
 package dev.piton.workspace.commit;
 
-import java.time.OffsetDateTime;
 import dev.piton.api.Blobs;
 import dev.piton.api.Change;
 import dev.piton.api.FileEdit;
@@ -14,6 +13,7 @@ import dev.piton.model.ChangesetId;
 import dev.piton.model.Digest;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
+import java.time.OffsetDateTime;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -40,8 +40,11 @@ public final class EarlierLands {
     }
   }
 
-  /** Returns the changeset as which {@code draft} or a later draft of its change landed, or null. */
+  /**
+   * Returns the changeset as which {@code draft} or a later draft of its change landed, or null.
+   */
   public static @Nullable ChangesetId findLanding(Repository repository, ChangesetId draft) {
+    // This also throws for a draft that a restore has lost.
     OffsetDateTime draftTime = repository.readChangeset(draft).description().time();
     return repository.getDrafts().readStatuses(List.of(draft)).stream()
         .filter(status -> status.openDraft() == null && !status.landings().isEmpty())

@@ -159,7 +159,8 @@ public final class WorkspaceLander {
   /** Returns {@code request} with the user's {@code key}, if there is one. */
   public static LandRequest replaceKey(LandRequest request, @Nullable String key) {
     return switch (request) {
-      case LandRequest.OfChange land when key != null -> new LandRequest.OfChange(key, land.change());
+      case LandRequest.OfChange land when key != null ->
+          new LandRequest.OfChange(key, land.change());
       case LandRequest.OfDraft land when key != null ->
           new LandRequest.OfDraft(key, land.draft(), land.requireUnchanged(), land.requireOpen());
       default -> request;
@@ -307,7 +308,8 @@ public final class WorkspaceLander {
     Base base = workspace.getState().base();
     if (!status.scan().changes().isEmpty()) {
       boolean repeatsCommand =
-          key == null && request.computeCommandDigest().equals(workspace.getState().landedMessage());
+          key == null
+              && request.computeCommandDigest().equals(workspace.getState().landedMessage());
       LandOutcome outcome =
           sendNew(
               base.isDraft()
@@ -380,7 +382,10 @@ public final class WorkspaceLander {
   private LandOutcome sendNew(LandRequest landRequest, String message) {
     LandRecord record =
         new LandRecord(
-            replaceKey(landRequest, key), message, request.computeCommandDigest(), request.computeClaimsDigest());
+            replaceKey(landRequest, key),
+            message,
+            request.computeCommandDigest(),
+            request.computeClaimsDigest());
     // The landed paths stay unresolved until they have landed; the other selected ones are
     // unchanged.
     PathSelection selection = PathSelection.of(request.paths());

@@ -14,6 +14,7 @@ import dev.piton.workspace.files.FileStatus;
 import dev.piton.workspace.files.OpenFile;
 import dev.piton.workspace.state.ExecutableBit;
 import dev.piton.workspace.state.FileVersion;
+import dev.piton.workspace.state.IndexEntry;
 import dev.piton.workspace.state.WorkspaceException;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -53,6 +54,12 @@ public final class LocalFiles implements AutoCloseable {
   long getParentDevice(RepositoryPath path) {
     cursor.findParent(path);
     return cursor.getDirectory().getStatus().device();
+  }
+
+  /** Returns whether the file of {@code entry} is on disk, and unchanged. */
+  public boolean matchesEntry(IndexEntry entry, ExecutableBit executableBit) {
+    FileStatus status = findStatus(entry.path());
+    return status != null && entry.matchesFile(cursor.getDirectory(), status, executableBit);
   }
 
   /** Returns whether the disk has the result of {@code edit}. */

@@ -39,7 +39,7 @@ import java.util.stream.Stream;
  */
 public final class Updater {
   /** The differences are held in memory. A checkout has no such limit. */
-  private static final int MAX_CHANGED_FILE_COUNT = 1_000_000;
+  static final int MAX_CHANGED_FILE_COUNT = 1_000_000;
 
   /**
    * @param changesInheritedRules whether a {@code .gitignore} above the checked-out paths differs
