@@ -738,17 +738,18 @@ components:
           type: array
           items:
             type: object
-            required: [start_line, line_count, changeset, sequence, author, time]
+            required: [start_line, line_count, changeset, sequence, author, proposer, time]
             properties:
               start_line: {type: integer, description: From 1.}
               line_count: {type: integer}
               changeset: {$ref: '#/components/schemas/Id'}
               sequence: {$ref: '#/components/schemas/Sequence'}
               author: {type: string}
+              proposer: {type: string, description: The authenticated subject that started the change.}
               time: {$ref: '#/components/schemas/Time'}
     Changeset:
       type: object
-      required: [changeset, sequence, parent, root, author, subject, time, message, git_commit, draft, require_unchanged, file_count, files, next]
+      required: [changeset, sequence, parent, root, author, subject, proposer, time, message, state, change, landed_as, git_commit, draft, require_unchanged, file_count, files, next]
       properties:
         changeset: {$ref: '#/components/schemas/Id'}
         sequence: {$ref: '#/components/schemas/Sequence'}
@@ -756,6 +757,13 @@ components:
         root: {$ref: '#/components/schemas/Id'}
         author: {type: string}
         subject: {type: string, description: The authenticated subject that created the changeset.}
+        proposer: {type: string, description: The authenticated subject that started the change.}
+        state:
+          description: Of a listed draft, like change. Null for any other changeset, and while no store is reachable.
+          type: [string, 'null']
+          enum: [open, superseded, landed, abandoned, null]
+        change: {type: [string, 'null']}
+        landed_as: {$ref: '#/components/schemas/OptionalId'}
         time: {$ref: '#/components/schemas/Time'}
         message: {type: string}
         git_commit:
@@ -783,8 +791,9 @@ components:
         next: {$ref: '#/components/schemas/Cursor'}
     LogEntry:
       type: object
-      required: [changeset, sequence, author, time, message]
+      required: [changeset, sequence, author, proposer, time, message]
       properties:
+        proposer: {type: string, description: The authenticated subject that started the change.}
         changeset: {$ref: '#/components/schemas/Id'}
         sequence: {$ref: '#/components/schemas/Sequence'}
         author: {type: string}
@@ -884,6 +893,12 @@ components:
           type: array
           description: Added to the drafts' own paths, and checked since the stack's base.
           items: {type: string}
+        require_open:
+          type: array
+          description: Unless these drafts are open, the land is a 409.
+          items: {$ref: '#/components/schemas/Id'}
+        squash: {type: boolean, description: Lands the stack as one changeset. Needs message.}
+        message: {type: string, description: Only with squash.}
     DraftState:
       type: string
       enum: [open, superseded, landed, abandoned]
@@ -937,6 +952,9 @@ components:
       properties:
         draft: {$ref: '#/components/schemas/Id'}
         onto: {type: string, description: A revision., default: main}
+        as_author:
+          type: boolean
+          description: With true, the change's proposer restores a draft that was discarded or replaced. With false, the caller has only another subject's rights.
         resolutions:
           type: array
           description: One file for each conflicting path, without the markers of the merge. Needs the id from the conflict as onto.

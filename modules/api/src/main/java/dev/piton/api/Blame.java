@@ -29,13 +29,23 @@ public record Blame(HistoryPoint lastChange, BlameRanges ranges) {
     }
   }
 
-  /** What a blame result shows of a changeset, so that serving a blame reads no changeset. */
-  public record Origin(HistoryPoint point, String author, OffsetDateTime time) {
+  /**
+   * What a blame result shows of a changeset, so that serving a blame reads no changeset.
+   *
+   * @param proposer null until it is looked up, if the changeset does not record it
+   */
+  public record Origin(
+      HistoryPoint point, String author, OffsetDateTime time, @Nullable String proposer) {
     public static Origin of(ChangesetId id, Changeset changeset) {
       return new Origin(
           new HistoryPoint(id, changeset.sequence()),
           changeset.description().author(),
-          changeset.description().time());
+          changeset.description().time(),
+          Lineage.findProposer(changeset));
+    }
+
+    public Origin withProposer(@Nullable String newProposer) {
+      return new Origin(point, author, time, newProposer);
     }
 
     void writeTo(Encoder encoder) {
@@ -44,7 +54,8 @@ public record Blame(HistoryPoint lastChange, BlameRanges ranges) {
     }
 
     static Origin readFrom(Decoder decoder) {
-      return new Origin(HistoryPoint.readFrom(decoder), decoder.readString(), decoder.readTime());
+      return new Origin(
+          HistoryPoint.readFrom(decoder), decoder.readString(), decoder.readTime(), null);
     }
   }
 
@@ -55,11 +66,27 @@ public record Blame(HistoryPoint lastChange, BlameRanges ranges) {
   }
 
   public void writeTo(Encoder encoder) {
+    writeWithoutProposers(encoder);
+    for (Origin origin : ranges.getOrigins()) {
+      encoder.writeOptional(origin.proposer(), (proposer, output) -> output.writeString(proposer));
+    }
+  }
+
+  public static Blame readFrom(Decoder decoder) {
+    Blame blame = readWithoutProposers(decoder);
+    return new Blame(
+        blame.lastChange,
+        blame.ranges.mapOrigins(
+            origin -> origin.withProposer(decoder.readOptional(Decoder::readString))));
+  }
+
+  /** Writes the form of release 0.6.0. */
+  public void writeWithoutProposers(Encoder encoder) {
     lastChange.writeTo(encoder);
     ranges.writeTo(encoder);
   }
 
-  public static Blame readFrom(Decoder decoder) {
+  public static Blame readWithoutProposers(Decoder decoder) {
     return new Blame(HistoryPoint.readFrom(decoder), BlameRanges.readFrom(decoder));
   }
 }

@@ -9,6 +9,7 @@ import dev.piton.model.RepositoryPath;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -69,16 +70,16 @@ public record BlameBatch(Map<RepositoryPath, Blame> blames) {
     }
   }
 
-  public void writeTo(Encoder encoder) {
+  public void writeTo(Encoder encoder, BiConsumer<Blame, Encoder> blameWriter) {
     encoder.writeList(
         List.copyOf(blames.entrySet()),
-        (entry, output) -> entry.getValue().writeTo(output.writePath(entry.getKey())));
+        (entry, output) -> blameWriter.accept(entry.getValue(), output.writePath(entry.getKey())));
   }
 
-  public static BlameBatch readFrom(Decoder decoder) {
+  public static BlameBatch readFrom(Decoder decoder, Function<Decoder, Blame> blameReader) {
     Map<RepositoryPath, Blame> blames = new LinkedHashMap<>();
     decoder
-        .readList(input -> Map.entry(input.readPath(), Blame.readFrom(input)))
+        .readList(input -> Map.entry(input.readPath(), blameReader.apply(input)))
         .forEach(entry -> blames.put(entry.getKey(), entry.getValue()));
     return new BlameBatch(blames);
   }

@@ -1,15 +1,19 @@
 package dev.piton.api;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.piton.model.Decoder;
 import dev.piton.model.Encoder;
 import dev.piton.model.Limits;
 import java.util.AbstractList;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.RandomAccess;
 import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
 
 /** The ranges of a blame in 8 bytes each, since a file can have millions. Immutable. */
 public final class BlameRanges extends AbstractList<Blame.Range> implements RandomAccess {
@@ -27,7 +31,10 @@ public final class BlameRanges extends AbstractList<Blame.Range> implements Rand
     this.originIndexes = originIndexes;
     long sizeBytes = (long) RANGE_BYTES * lastLines.length;
     for (Blame.Origin origin : origins) {
-      sizeBytes += ORIGIN_BYTES + origin.author().length();
+      sizeBytes +=
+          ORIGIN_BYTES
+              + origin.author().length()
+              + requireNonNullElse(origin.proposer(), "").length();
     }
     heapBytes = sizeBytes;
   }
@@ -61,6 +68,16 @@ public final class BlameRanges extends AbstractList<Blame.Range> implements Rand
   public Blame.Range get(int index) {
     return new Blame.Range(
         lastLines[index] - getStartLine(index) + 1, origins.get(originIndexes[index]));
+  }
+
+  /** Returns each distinct origin once, in the order of its first range. */
+  public List<Blame.Origin> getOrigins() {
+    return Collections.unmodifiableList(origins);
+  }
+
+  /** Calls {@code mapper} in the order of {@link #getOrigins}. */
+  public BlameRanges mapOrigins(UnaryOperator<Blame.Origin> mapper) {
+    return new BlameRanges(origins.stream().map(mapper).toList(), lastLines, originIndexes);
   }
 
   /** Lines are numbered from 1. */

@@ -10,18 +10,30 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Proposed file modifications against a base. Construction checks the limits and sorts the paths.
  *
  * @param requireUnchanged paths that count as the change's own under the conflict rule
+ * @param lineage of a draft; null from a sender before release 0.7.0. A direct land ignores it
  */
 public record Change(
     ChangesetId base,
     String author,
     String message,
     List<FileEdit> files,
-    List<RepositoryPath> requireUnchanged) {
+    List<RepositoryPath> requireUnchanged,
+    @Nullable Lineage lineage) {
+  public Change(
+      ChangesetId base,
+      String author,
+      String message,
+      List<FileEdit> files,
+      List<RepositoryPath> requireUnchanged) {
+    this(base, author, message, files, requireUnchanged, Lineage.ORIGINAL);
+  }
+
   public Change {
     Limits.checkLimit(
         "author length_bytes", Utf8.countBytes("author", author), Limits.MAX_AUTHOR_BYTES);
@@ -64,6 +76,10 @@ public record Change(
         paths.size(),
         Limits.MAX_CHANGE_FILE_COUNT);
     return List.copyOf(paths);
+  }
+
+  public Change withLineage(@Nullable Lineage newLineage) {
+    return new Change(base, author, message, files, requireUnchanged, newLineage);
   }
 
   public static Change of(ChangesetId base, String author, String message, List<FileEdit> files) {

@@ -25,4 +25,13 @@ public record DraftStatus(
   public DraftStatus {
     landings = landings.stream().sorted(Comparator.comparingLong(Landing::sequence)).toList();
   }
+
+  /** Returns the changeset as which this draft itself has landed, or null. */
+  public @Nullable ChangesetId findLandedAs() {
+    return landings.stream()
+        .filter(landing -> landing.draft().equals(draft))
+        .map(Landing::changeset)
+        .findFirst()
+        .orElse(null);
+  }
 }

@@ -7,6 +7,7 @@ import dev.piton.model.RepositoryPath;
 import dev.piton.model.Utf8;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A request to append to main. Repeating it with the same key and subject returns the original
@@ -27,15 +28,23 @@ public sealed interface LandRequest {
    *
    * @param requireUnchanged checked since the stack's base, like the drafts' own
    * @param requireOpen unless these drafts are open, the result is a conflict with no paths.
+   * @param squashMessage if not null, the stack lands as one changeset with this message
    */
   record OfDraft(
       String idempotencyKey,
       ChangesetId draft,
       List<RepositoryPath> requireUnchanged,
-      List<ChangesetId> requireOpen)
+      List<ChangesetId> requireOpen,
+      @Nullable String squashMessage)
       implements LandRequest {
     public OfDraft {
       checkKey(idempotencyKey);
+      if (squashMessage != null) {
+        Limits.checkLimit(
+            "message length_bytes",
+            Utf8.countBytes("message", squashMessage),
+            Limits.MAX_MESSAGE_BYTES);
+      }
       Limits.checkLimit(
           "require_unchanged count", requireUnchanged.size(), Limits.MAX_CHANGE_FILE_COUNT);
       requireUnchanged = requireUnchanged.stream().sorted().distinct().toList();
@@ -45,6 +54,14 @@ public sealed interface LandRequest {
               .sorted(Comparator.comparing(ChangesetId::toString))
               .distinct()
               .toList();
+    }
+
+    public OfDraft(
+        String idempotencyKey,
+        ChangesetId draft,
+        List<RepositoryPath> requireUnchanged,
+        List<ChangesetId> requireOpen) {
+      this(idempotencyKey, draft, requireUnchanged, requireOpen, null);
     }
 
     public OfDraft(

@@ -9,6 +9,7 @@ import dev.piton.model.PitonException;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -42,7 +43,7 @@ public final class StoredDraftKeys {
     }
     Description description = draft.description();
     if (key.startsWith(EXACT_PREFIX)) {
-      return copyDraft(draft, description.time(), computeExactKey(description.subject(), key));
+      return withStoredKey(draft, computeExactKey(description.subject(), key));
     }
     Digest storedKey =
         key.startsWith(BASE_INDEPENDENT_PREFIX)
@@ -52,11 +53,17 @@ public final class StoredDraftKeys {
                     .writeString(description.subject())
                     .writeString(description.author())
                     .toByteArray())
-            : copyDraft(draft, Instant.EPOCH.atOffset(ZoneOffset.UTC), key)
+            : copyDraft(draft, Instant.EPOCH.atOffset(ZoneOffset.UTC), Map.of(EXTENSION, key))
                 .toObject()
                 .id()
                 .digest();
-    return copyDraft(draft, description.time(), storedKey.toString());
+    return withStoredKey(draft, storedKey.toString());
+  }
+
+  private static Changeset withStoredKey(Changeset draft, String storedKey) {
+    Map<String, String> extensions = new HashMap<>(draft.description().extensions());
+    extensions.put(EXTENSION, storedKey);
+    return copyDraft(draft, draft.description().time(), extensions);
   }
 
   /** Returns the stored form of {@code key}, which has {@link #EXACT_PREFIX}. */
@@ -69,7 +76,8 @@ public final class StoredDraftKeys {
     return draft.description().extensions().get(EXTENSION);
   }
 
-  private static Changeset copyDraft(Changeset draft, OffsetDateTime time, String key) {
+  private static Changeset copyDraft(
+      Changeset draft, OffsetDateTime time, Map<String, String> extensions) {
     Description old = draft.description();
     return new Changeset(
         draft.parent(),
@@ -83,7 +91,7 @@ public final class StoredDraftKeys {
             null,
             null,
             old.requireUnchanged(),
-            Map.of(EXTENSION, key)),
+            extensions),
         draft.files());
   }
 

@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.piton.api.Caller;
 import dev.piton.api.FileEdit;
 import dev.piton.api.Revision;
+import dev.piton.api.query.AuthorRights;
 import dev.piton.api.query.BlameResult;
-import dev.piton.api.query.ConflictException;
 import dev.piton.api.query.DiffPage;
 import dev.piton.api.query.DraftPathsPage;
 import dev.piton.api.query.GrepPage;
@@ -24,7 +24,6 @@ import dev.piton.client.protocol.Json;
 import dev.piton.client.routing.ResumableStream;
 import dev.piton.client.transport.Call;
 import dev.piton.model.ChangesetId;
-import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import java.io.IOException;
@@ -32,7 +31,6 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -188,40 +186,20 @@ public final class PitonClient extends HttpRepository implements Queries, AutoCl
       ChangesetId draft,
       Revision onto,
       List<FileEdit> resolutions,
-      boolean isAsAuthor) {
+      AuthorRights rights) {
     ContentUploader uploader = new ContentUploader(this, caller);
     List<Bodies.File> files =
         resolutions.stream().map(edit -> Bodies.File.of(edit, uploader)).toList();
     uploader.flushBatch();
     // A retry onto a newer tip would be another draft. With resolutions, the node requires an id.
     Revision pinned = files.isEmpty() ? new Revision.Id(onto.resolveId(this)) : onto;
-    Caller keyed = caller.ensureDraftKey();
-    Function<@Nullable Boolean, ChangesetId> sender =
-        asAuthor ->
-            postJson(
-                    keyed,
-                    "/v1/rebase",
-                    new Bodies.Rebase(
-                        draft, pinned.toString(), files.isEmpty() ? null : files, asAuthor),
-                    Bodies.Created.class)
-                .changeset();
-    // A request with the author's rights could restore content if it arrived late, so it is sent
-    // only if it needs them, or if the node precedes release 0.6.0.
-    if (!isAsAuthor || files.isEmpty()) {
-      try {
-        return sender.apply(false);
-      } catch (PitonException e) {
-        boolean mayPassAsAuthor =
-            e.getCode() == ErrorCode.CONFLICT
-                ? !(e instanceof ConflictException)
-                : e.getCode() == ErrorCode.INVALID_REQUEST
-                    && String.valueOf(e.getMessage()).contains("as_author");
-        if (!isAsAuthor || !mayPassAsAuthor) {
-          throw e;
-        }
-      }
-    }
-    return sender.apply(null);
+    Boolean asAuthor = rights == AuthorRights.DEFAULT ? null : rights == AuthorRights.RESTORE;
+    return postJson(
+            caller.ensureDraftKey(),
+            "/v1/rebase",
+            new Bodies.Rebase(draft, pinned.toString(), files.isEmpty() ? null : files, asAuthor),
+            Bodies.Created.class)
+        .changeset();
   }
 
   @Override

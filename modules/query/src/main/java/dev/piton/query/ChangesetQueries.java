@@ -1,6 +1,9 @@
 package dev.piton.query;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.piton.api.Blobs;
+import dev.piton.api.DraftStatus;
 import dev.piton.api.Repository;
 import dev.piton.api.RequestContext;
 import dev.piton.api.Revision;
@@ -10,14 +13,19 @@ import dev.piton.api.query.ShowPage;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Description;
+import dev.piton.model.ErrorCode;
 import dev.piton.model.FileChange;
+import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.Text;
 import dev.piton.model.TreeValue;
 import dev.piton.query.CursorCodec.Cursor;
 import dev.piton.query.read.FileLists;
 import dev.piton.query.read.LogEntries;
+import dev.piton.query.read.LogEntries.Header;
+import dev.piton.query.read.Proposers;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The paged query of one changeset and its files. Thread-safe. */
 final class ChangesetQueries {
@@ -54,6 +62,10 @@ final class ChangesetQueries {
     String guardedPaths = Blobs.readText(repository, description.requireUnchanged());
     RequestContext.getCurrent()
         .holdMemory(heldBytes + PATH_BYTES * guardedPaths.chars().filter(c -> c == 0).count());
+    String proposer =
+        requireNonNull(
+            Proposers.readProposers(repository, List.of(new Header(id, changeset))).get(id));
+    DraftStatus status = changeset.isDraft() ? findStatus(id) : null;
     return new ShowPage(
         id,
         changeset.sequence(),
@@ -61,16 +73,32 @@ final class ChangesetQueries {
         changeset.root().toString(),
         description.author(),
         description.subject(),
+        proposer,
         description.time(),
         Blobs.readText(repository, description.message()),
         description.gitCommit() == null ? null : description.gitCommit().hex(),
         description.draft(),
+        status == null ? null : status.state(),
+        status == null ? null : status.change(),
+        status == null ? null : status.findLandedAs(),
         Text.parsePaths(guardedPaths),
         changeset.files().getFileCount(),
         files,
         !files.isEmpty() && !FileLists.endsWith(changeset.files(), files.getLast().path())
             ? showCursors.encodeCursor(id, files.getLast().path())
             : null);
+  }
+
+  /** A draft that a cache holds stays readable while the stores are unavailable. */
+  private @Nullable DraftStatus findStatus(ChangesetId draft) {
+    try {
+      return repository.getDrafts().readStatuses(List.of(draft)).stream().findFirst().orElse(null);
+    } catch (PitonException e) {
+      if (e.getCode() != ErrorCode.UNAVAILABLE) {
+        throw e;
+      }
+      return null;
+    }
   }
 
   /** Charges {@code text} on top of {@code heldBytes}, and returns the sum. */

@@ -7,6 +7,7 @@ import dev.piton.api.MainRequest;
 import dev.piton.api.Repository;
 import dev.piton.api.RequestContext;
 import dev.piton.api.Revision;
+import dev.piton.api.query.AuthorRights;
 import dev.piton.api.query.BlameResult;
 import dev.piton.api.query.DiffPage;
 import dev.piton.api.query.DraftPathsPage;
@@ -22,6 +23,7 @@ import dev.piton.model.ChangesetId;
 import dev.piton.model.RepositoryPath;
 import dev.piton.query.merge.DraftRewriter;
 import dev.piton.query.merge.MergeMemory;
+import dev.piton.query.read.Proposers;
 import dev.piton.query.read.Snapshot;
 import dev.piton.query.watch.WatchService;
 import java.io.IOException;
@@ -78,7 +80,9 @@ public final class RepositoryQueries implements Queries {
   @Override
   public BlameResult blameFile(Revision revision, RepositoryPath path) {
     Snapshot snapshot = Snapshot.resolveRevision(repository, revision, MainRequest.ofBlame(path));
-    BlameRanges ranges = repository.readBlame(snapshot.changeset(), path).ranges();
+    BlameRanges ranges =
+        Proposers.completeBlame(repository, repository.readBlame(snapshot.changeset(), path))
+            .ranges();
     RequestContext.getCurrent().holdMemory(ranges.estimateHeapBytes());
     return BlameResult.of(snapshot.changeset(), snapshot.sequence(), ranges);
   }
@@ -126,7 +130,7 @@ public final class RepositoryQueries implements Queries {
       ChangesetId draft,
       Revision onto,
       List<FileEdit> resolutions,
-      boolean isAsAuthor) {
+      AuthorRights rights) {
     caller.checkCanWrite();
     if (!resolutions.isEmpty()) {
       Queries.checkPinned(onto);
@@ -141,7 +145,7 @@ public final class RepositoryQueries implements Queries {
                 Snapshot.resolveRevision(repository, onto),
                 resolutions,
                 List.of(),
-                isAsAuthor));
+                rights));
   }
 
   @Override

@@ -10,6 +10,7 @@ import dev.piton.api.DraftService;
 import dev.piton.api.FileEdit;
 import dev.piton.api.Repository;
 import dev.piton.api.Revision;
+import dev.piton.api.query.AuthorRights;
 import dev.piton.client.ClientOptions;
 import dev.piton.client.HttpTransport;
 import dev.piton.client.PitonClient;
@@ -20,7 +21,6 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -73,17 +73,8 @@ class DraftRetryTest {
   @Test
   void delayedRebaseDoesNotReopenADraftThatWasDiscardedOntoAnother(@TempDir Path directory)
       throws Exception {
-    AtomicInteger remainingStageCount = new AtomicInteger(Integer.MAX_VALUE);
-    Consumer<String> observer =
-        method -> {
-          if (method.equals("stageDraft") && remainingStageCount.getAndDecrement() <= 0) {
-            throw PitonException.invalidRequest("the client has exited");
-          }
-        };
     ChangesetId base = repository.landFiles(FileEdit.writeText("f", "base")).changeset();
-    try (TestServer server =
-            new TestServer(
-                directory, createObservingProxy(Repository.class, repository, observer));
+    try (TestServer server = new TestServer(directory, repository);
         HttpTransport transport = new HttpTransport(SSLContext.getDefault());
         PitonClient client =
             new PitonClient(ClientOptions.of(server.getUrl(), server.token), transport)) {
@@ -98,14 +89,13 @@ class DraftRetryTest {
               () -> client.rebaseDraft(caller, draft, new Revision.Id(other), otherFiles))
           .hasMessageContaining("changes nothing");
 
-      remainingStageCount.set(1);
       assertThatThrownBy(() -> client.rebaseDraft(caller, draft, Revision.main()))
-          .hasMessageContaining("the client has exited");
+          .hasMessageContaining("is closed");
       assertThat(repository.getDrafts().readStatuses(List.of(draft)).getFirst().openDraft())
           .isNull();
 
-      remainingStageCount.set(Integer.MAX_VALUE);
-      ChangesetId restored = client.rebaseDraft(caller, draft, Revision.main());
+      ChangesetId restored =
+          client.rebaseDraft(caller, draft, Revision.main(), List.of(), AuthorRights.RESTORE);
       assertThat(repository.getDrafts().readStatuses(List.of(draft)).getFirst().openDraft())
           .isEqualTo(restored);
     }

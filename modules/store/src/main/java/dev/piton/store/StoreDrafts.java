@@ -2,6 +2,7 @@ package dev.piton.store;
 
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
+import dev.piton.api.ClusterVersion;
 import dev.piton.api.Deadline;
 import dev.piton.api.DraftEvents;
 import dev.piton.api.DraftPage;
@@ -91,13 +92,25 @@ final class StoreDrafts implements DraftService {
 
   ChangesetId createDraft(Caller caller, Change change) {
     Caller keyed = caller.ensureDraftKey();
-    return routeDraft(keyed, change, true, leader -> leader.createDraft(keyed, change));
+    return routeDraft(
+        keyed, change, true, leader -> leader.createDraft(keyed, toForwarded(change)));
   }
 
   @Override
   public ChangesetId stageDraft(Caller caller, Change change) {
     return routeDraft(
-        caller, change, false, leader -> leader.getDrafts().stageDraft(caller, change));
+        caller,
+        change,
+        false,
+        leader -> leader.getDrafts().stageDraft(caller, toForwarded(change)));
+  }
+
+  /** The leader may still run release 0.6.0. */
+  private Change toForwarded(Change change) {
+    if (logClient.getClusterVersion() < ClusterVersion.V7) {
+      logClient.awaitReadIndex();
+    }
+    return logClient.getClusterVersion() < ClusterVersion.V7 ? change.withLineage(null) : change;
   }
 
   private ChangesetId routeDraft(

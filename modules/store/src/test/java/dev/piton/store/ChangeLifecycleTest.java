@@ -422,7 +422,11 @@ class ChangeLifecycleTest extends ClusterTestBase {
     try {
       return Optional.of(request.get());
     } catch (PitonException e) {
-      assertThat(e.getCode()).isEqualTo(ErrorCode.INVALID_REQUEST);
+      assertThat(e.getCode())
+          .isEqualTo(
+              String.valueOf(e.getMessage()).contains("is closed")
+                  ? ErrorCode.CONFLICT
+                  : ErrorCode.INVALID_REQUEST);
       return Optional.empty();
     }
   }

@@ -79,7 +79,7 @@ class DraftKeyTest extends ClusterTestBase {
     assertThat(store.createDraft(keyed, change)).isEqualTo(draft);
     assertThat(listIds(DraftState.OPEN)).isEmpty();
     assertThat(store.readChangeset(store.readMain().changeset()).description().extensions())
-        .isEmpty();
+        .containsOnlyKeys("proposer");
   }
 
   @Test

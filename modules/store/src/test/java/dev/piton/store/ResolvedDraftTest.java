@@ -23,6 +23,7 @@ import dev.piton.api.FileEdit;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.api.Scope;
+import dev.piton.api.query.AuthorRights;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.RepositoryPath;
 import dev.piton.query.merge.DraftRewriter;
@@ -62,7 +63,8 @@ class ResolvedDraftTest extends ClusterTestBase {
     assertThatThrownBy(() -> rebaseDraft(ADMIN, upper, restored)).hasMessageContaining("is closed");
     assertThatThrownBy(() -> rebaseDraft(QUEUE, lower, restored)).hasMessageContaining("is closed");
 
-    landDraft(store, rebaseDraft(ADMIN, lower, restored));
+    assertThatThrownBy(() -> rebaseDraft(ADMIN, lower, restored)).hasMessageContaining("is closed");
+    landDraft(store, restoreDraft(lower, restored));
     ChangesetId top = rebaseDraft(QUEUE, upper, landOnTip(store, deleteFile("f")));
     assertThat(listIds(DraftState.OPEN)).containsExactly(top, readParent(top));
   }
@@ -108,7 +110,10 @@ class ResolvedDraftTest extends ClusterTestBase {
     ChangesetId draft = createDraft(GENESIS, "f");
     rebaseDraft(QUEUE, draft, landOnTip(store, MAIN_FILE), RESOLVED_FILE);
 
-    ChangesetId requested = rebaseDraft(ADMIN, draft, landOnTip(store, deleteFile("f")));
+    ChangesetId onto = landOnTip(store, deleteFile("f"));
+    assertThatThrownBy(() -> rebaseDraft(ADMIN, draft, onto))
+        .hasMessageContaining("has other content");
+    ChangesetId requested = restoreDraft(draft, onto);
     assertThat(listIds(DraftState.OPEN)).containsExactly(requested);
   }
 
@@ -133,17 +138,34 @@ class ResolvedDraftTest extends ClusterTestBase {
     discardDraft(draft, landOnTip(store, MAIN_FILE));
     ChangesetId restored = landOnTip(store, deleteFile("f"));
 
-    assertThatThrownBy(() -> rebaseDraft(QUEUE, draft, restored)).hasMessageContaining("is closed");
+    // A queue may have the author's subject.
+    for (Caller queue : List.of(QUEUE, ADMIN)) {
+      assertThatThrownBy(() -> rebaseDraft(queue, draft, restored))
+          .hasMessageContaining("is closed");
+    }
     assertThat(listIds(DraftState.OPEN)).isEmpty();
+    ChangesetId reopened = restoreDraft(draft, restored);
+    assertThat(listIds(DraftState.OPEN)).containsExactly(reopened);
   }
 
   @Test
-  void queueRebasesADraftAgainAfterItAbandonedItsRebase() {
+  void discardAfterAnAbandonedRebaseIsFinal() {
+    ChangesetId draft = createDraft(GENESIS, "f");
+    ChangesetId onto = landOnTip(store, writeText("other", "1"));
+    store.getDrafts().updateDrafts(QUEUE, new DraftUpdate.Abandon(rebaseDraft(QUEUE, draft, onto)));
+    discardDraft(draft, landOnTip(store, MAIN_FILE));
+    ChangesetId restored = landOnTip(store, deleteFile("f"));
+
+    assertThatThrownBy(() -> rebaseDraft(QUEUE, draft, restored)).hasMessageContaining("is closed");
+  }
+
+  @Test
+  void authorRestoresADraftWhoseRebaseWasAbandoned() {
     ChangesetId draft = createDraft(GENESIS, "f");
     ChangesetId onto = landOnTip(store, writeText("other", "1"));
     store.getDrafts().updateDrafts(QUEUE, new DraftUpdate.Abandon(rebaseDraft(QUEUE, draft, onto)));
 
-    ChangesetId rebased = rebaseDraft(QUEUE, draft, onto);
+    ChangesetId rebased = restoreDraft(draft, onto);
     assertThat(listIds(DraftState.OPEN)).containsExactly(rebased);
   }
 
@@ -381,7 +403,7 @@ class ResolvedDraftTest extends ClusterTestBase {
     if (hasUpperDraft) {
       assertThat(readParent(rebaseDraft(QUEUE, top, onto, MAIN_FILE))).isEqualTo(onto);
     }
-    ChangesetId reopened = rebaseDraft(ADMIN, lower, onto, RESOLVED_FILE);
+    ChangesetId reopened = restoreDraft(lower, onto, RESOLVED_FILE);
     assertThat(listIds(DraftState.OPEN)).contains(reopened);
   }
 
@@ -436,7 +458,7 @@ class ResolvedDraftTest extends ClusterTestBase {
                     Snapshot.readSnapshot(store, onto),
                     List.of(writeText("f", "other")),
                     List.of(RepositoryPath.of("lib")),
-                    true))
+                    AuthorRights.DEFAULT))
         .hasMessageContaining("has other content");
   }
 
@@ -446,7 +468,7 @@ class ResolvedDraftTest extends ClusterTestBase {
     ChangesetId onto = landOnTip(store, writeText("other", "1"));
     store.getDrafts().updateDrafts(QUEUE, new DraftUpdate.Abandon(rebaseDraft(QUEUE, draft, onto)));
     waitForNextMillisecond();
-    ChangesetId rebased = rebaseDraft(QUEUE, draft, onto);
+    ChangesetId rebased = restoreDraft(draft, onto);
     discardDraft(rebased, landOnTip(store, MAIN_FILE));
     ChangesetId restored = landOnTip(store, deleteFile("f"));
 
@@ -621,7 +643,24 @@ class ResolvedDraftTest extends ClusterTestBase {
 
   private ChangesetId rebaseNotAsAuthor(ChangesetId draft, ChangesetId onto) {
     return new DraftRewriter(store)
-        .rebaseDraft(ADMIN, draft, Snapshot.readSnapshot(store, onto), List.of(), List.of(), false);
+        .rebaseDraft(
+            ADMIN,
+            draft,
+            Snapshot.readSnapshot(store, onto),
+            List.of(),
+            List.of(),
+            AuthorRights.NONE);
+  }
+
+  private ChangesetId restoreDraft(ChangesetId draft, ChangesetId onto, FileEdit... resolutions) {
+    return new DraftRewriter(store)
+        .rebaseDraft(
+            ADMIN,
+            draft,
+            Snapshot.readSnapshot(store, onto),
+            List.of(resolutions),
+            List.of(),
+            AuthorRights.RESTORE);
   }
 
   /** Replaces {@code draft} as the rerun of a failed commit does. */

@@ -14,6 +14,7 @@ import dev.piton.api.DraftService;
 import dev.piton.api.DraftState;
 import dev.piton.api.DraftStatus;
 import dev.piton.api.DraftUpdate;
+import dev.piton.api.Lineage;
 import dev.piton.api.Repository;
 import dev.piton.api.StoredDraftKeys;
 import dev.piton.model.Changeset;
@@ -58,7 +59,12 @@ final class InMemoryDrafts implements DraftService {
             .dropWhile(entry -> query.cursor() != null && !entry.changeset().equals(query.cursor()))
             .filter(entry ->
                 entry.state() == query.state()
-                    && (query.subject() == null || entry.subject().equals(query.subject()))
+                    && (query.subject() == null
+                        || entry.subject().equals(query.subject())
+                        || query
+                            .subject()
+                            .equals(
+                                Lineage.findProposer(repository.readChangeset(entry.changeset()))))
                     && (query.change() == null || entry.change().equals(query.change()))
                     && touchesAny(entry, query.paths()))
             .toList();

@@ -16,11 +16,13 @@ import dev.piton.api.HistoryQuery;
 import dev.piton.api.ImportedCommit;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
+import dev.piton.api.Lineage;
 import dev.piton.api.MainRequest;
 import dev.piton.api.Repository;
 import dev.piton.api.Scope;
 import dev.piton.api.ServiceCall;
 import dev.piton.api.ServiceRegistry;
+import dev.piton.api.Squash;
 import dev.piton.api.StoredDraftKeys;
 import dev.piton.api.Tip;
 import dev.piton.api.TipBundle;
@@ -61,6 +63,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
@@ -286,7 +289,7 @@ public class InMemoryRepository implements Repository, FeedSource {
           case LandRequest.OfDraft land ->
               drafts.readStatuses(land.requireOpen()).stream()
                       .allMatch(status -> status.state() == DraftState.OPEN)
-                  ? landDraft(caller, land.draft(), land.requireUnchanged())
+                  ? landDraft(caller, land)
                   : new LandResult.Conflict(List.of());
           case LandRequest.OfImport land ->
               land.expectedTip().equals(getTip().changeset())
@@ -327,7 +330,8 @@ public class InMemoryRepository implements Repository, FeedSource {
             StoredDraftKeys.addKey(buildDraft(caller, change), caller.draftKey()).toObject());
   }
 
-  private LandResult landDraft(Caller caller, ChangesetId top, List<RepositoryPath> requiredPaths) {
+  private LandResult landDraft(Caller caller, LandRequest.OfDraft request) {
+    ChangesetId top = request.draft();
     List<Changeset> stack = new ArrayList<>();
     List<ChangesetId> ids = new ArrayList<>();
     for (ChangesetId id = top;
@@ -340,17 +344,37 @@ public class InMemoryRepository implements Repository, FeedSource {
       throw PitonException.invalidRequest("draft=" + top + " is not a draft");
     }
     ids.forEach(drafts::checkNotAbandoned);
-    LandResult result = landStack(caller, stack, ids, requiredPaths);
+    String message = request.squashMessage();
+    LandResult result =
+        message == null
+            ? landStack(caller, stack, ids, request.requireUnchanged())
+            : landSquash(caller, stack, request, message);
     for (int index = 0; result instanceof LandResult.Landed && index < ids.size(); index++) {
       drafts.setState(
           ids.get(index),
           DraftState.LANDED,
-          tips.get(tips.size() - ids.size() + index).changeset());
+          tips.get(tips.size() - (message == null ? ids.size() - index : 1)).changeset());
     }
     if (result instanceof LandResult.Landed) {
       ids.forEach(id -> drafts.supersedeOpenDrafts(id, _ -> true));
     }
     return result;
+  }
+
+  private LandResult landSquash(
+      Caller caller, List<Changeset> stack, LandRequest.OfDraft request, String message) {
+    ChangesetId base = requireNonNull(stack.getFirst().parent());
+    TreeSource trees = this::getTree;
+    Squash squash = new Squash(path -> trees.findValue(getChangeset(base).root(), path));
+    List<RepositoryPath> paths = new ArrayList<>(request.requireUnchanged());
+    for (Changeset draft : stack) {
+      squash.addDraft(draft, this::readObject);
+      getFiles(draft.files()).forEach(file -> paths.add(file.path()));
+      paths.addAll(Text.parsePaths(Blobs.readText(this, draft.description().requireUnchanged())));
+    }
+    String author = stack.getLast().description().author();
+    Changeset draft = buildDraft(caller, Change.of(base, author, message, squash.listEdits()));
+    return landStack(caller, List.of(draft), List.of(request.draft()), paths);
   }
 
   private LandResult landStack(
@@ -380,7 +404,7 @@ public class InMemoryRepository implements Repository, FeedSource {
                   null,
                   draftId,
                   Text.empty(),
-                  Map.of()),
+                  draftId == null ? Map.of() : createLandExtensions(draftId, draft)),
               draft.files()));
     }
     List<RepositoryPath> touchedPaths =
@@ -414,6 +438,19 @@ public class InMemoryRepository implements Repository, FeedSource {
     return new LandResult.Landed(tips.getLast().changeset(), tips.getLast().sequence());
   }
 
+  private Map<String, String> createLandExtensions(ChangesetId id, Changeset draft) {
+    Map<String, String> extensions =
+        Lineage.createLandExtensions(readProposer(id), Lineage.findReverted(draft));
+    if (!Objects.equals(draft.parent(), getChangeset(id).parent())) {
+      extensions.put(Lineage.SQUASHED_KEY, "true");
+    }
+    return extensions;
+  }
+
+  private String readProposer(ChangesetId draft) {
+    return drafts.readStatuses(List.of(draft)).getFirst().owner();
+  }
+
   private Changeset buildDraft(Caller caller, Change change) {
     change.files().forEach(edit -> caller.checkCanDraft(edit.path()));
     TreeId baseRoot = getChangeset(change.base()).root();
@@ -444,6 +481,7 @@ public class InMemoryRepository implements Repository, FeedSource {
     if (files.isEmpty()) {
       throw PitonException.invalidRequest("the change changes nothing");
     }
+    Lineage lineage = change.lineage();
     Description description =
         new Description(
             change.author(),
@@ -453,7 +491,12 @@ public class InMemoryRepository implements Repository, FeedSource {
             null,
             null,
             Text.fromPaths(change.listRequiredPaths(files), this::storeObject),
-            Map.of());
+            lineage == null
+                ? Map.of()
+                : lineage.toExtensions(
+                    lineage.predecessor() == null
+                        ? caller.subject()
+                        : readProposer(lineage.predecessor())));
     return new Changeset(
         change.base(),
         null,

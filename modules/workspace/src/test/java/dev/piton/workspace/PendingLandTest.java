@@ -172,7 +172,8 @@ class PendingLandTest extends WorkspaceFixture {
     ChangesetId draft = runCommand(workspace -> Drafts.commitChanges(workspace, createCommit("m")));
     repository.land(
         InMemoryRepository.ADMIN,
-        WorkspaceLander.createDraftRequest(draft, List.of(RepositoryPath.of("b")), List.of()));
+        WorkspaceLander.createDraftRequest(
+            draft, List.of(RepositoryPath.of("b")), List.of(), null));
 
     assertThat(repository.land(InMemoryRepository.ADMIN, WorkspaceLander.createDraftRequest(draft)))
         .isInstanceOf(LandResult.Conflict.class);

@@ -1,5 +1,7 @@
 package dev.piton.api.query;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.piton.api.Blame;
 import dev.piton.api.BlameRanges;
 import dev.piton.model.ChangesetId;
@@ -18,9 +20,10 @@ public record BlameResult(ChangesetId changeset, @Nullable Long sequence, List<R
       ChangesetId changeset,
       @Nullable Long sequence,
       String author,
+      String proposer,
       OffsetDateTime time) {}
 
-  /** Returns a view of {@code ranges}, which is not larger than they are. */
+  /** Returns a view of {@code ranges}, whose origins must have their proposers. */
   public static BlameResult of(ChangesetId changeset, @Nullable Long sequence, BlameRanges ranges) {
     return new BlameResult(
         changeset,
@@ -41,6 +44,7 @@ public record BlameResult(ChangesetId changeset, @Nullable Long sequence, List<R
                 origin.point().changeset(),
                 origin.point().sequence(),
                 origin.author(),
+                requireNonNull(origin.proposer()),
                 origin.time());
           }
         });

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * A changeset in a log or a watch.
  *
  * @param sequence null for a draft
+ * @param proposer the authenticated subject that started the change
  * @param files null unless {@link LogOptions#includesFiles} was set
  * @param filesNext null unless {@code files} is only a prefix; then a cursor with which {@link
  *     Queries#diffFiles} lists the rest
@@ -17,6 +18,7 @@ public record LogEntry(
     ChangesetId changeset,
     @Nullable Long sequence,
     String author,
+    String proposer,
     OffsetDateTime time,
     String message,
     @Nullable List<DiffPage.File> files,
@@ -25,12 +27,14 @@ public record LogEntry(
       ChangesetId changeset,
       @Nullable Long sequence,
       String author,
+      String proposer,
       OffsetDateTime time,
       String message) {
-    this(changeset, sequence, author, time, message, null, null);
+    this(changeset, sequence, author, proposer, time, message, null, null);
   }
 
   public LogEntry withFiles(List<DiffPage.File> newFiles, @Nullable String newFilesNext) {
-    return new LogEntry(changeset, sequence, author, time, message, newFiles, newFilesNext);
+    return new LogEntry(
+        changeset, sequence, author, proposer, time, message, newFiles, newFilesNext);
   }
 }

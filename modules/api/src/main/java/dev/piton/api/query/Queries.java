@@ -97,9 +97,6 @@ public interface Queries {
    *
    * @param resolutions the top draft's file at each conflicting path, and any file to add. With
    *     these, {@code onto} is the id in the {@link ConflictException}
-   * @param isAsAuthor if false, the rebase has the rights of another subject even in a change that
-   *     the caller started: it restores no replaced content, and accepts no change of a required
-   *     path. A merge queue passes false
    * @throws ConflictException with every conflict of the stack that has no resolution
    */
   ChangesetId rebaseDraft(
@@ -107,12 +104,12 @@ public interface Queries {
       ChangesetId draft,
       Revision onto,
       List<FileEdit> resolutions,
-      boolean isAsAuthor);
+      AuthorRights rights);
 
-  /** Rebases with the rights of the caller's subject. */
+  /** Rebases with {@link AuthorRights#DEFAULT}. */
   default ChangesetId rebaseDraft(
       Caller caller, ChangesetId draft, Revision onto, List<FileEdit> resolutions) {
-    return rebaseDraft(caller, draft, onto, resolutions, true);
+    return rebaseDraft(caller, draft, onto, resolutions, AuthorRights.DEFAULT);
   }
 
   /** Rebases with no resolutions. */

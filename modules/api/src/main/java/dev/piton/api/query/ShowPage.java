@@ -1,5 +1,6 @@
 package dev.piton.api.query;
 
+import dev.piton.api.DraftState;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.FileMode;
 import dev.piton.model.RepositoryPath;
@@ -12,7 +13,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param root the id of the root tree
  * @param subject the authenticated subject that created the changeset
+ * @param proposer the authenticated subject that started the change
  * @param draft the draft from which the changeset was landed
+ * @param state of a listed draft. Null for any other changeset, and while no store is reachable
+ * @param change as {@code state}
+ * @param landedAs null unless {@code state} is landed
  * @param fileCount the number of files on all pages
  */
 public record ShowPage(
@@ -22,10 +27,14 @@ public record ShowPage(
     String root,
     String author,
     String subject,
+    String proposer,
     OffsetDateTime time,
     String message,
     @Nullable String gitCommit,
     @Nullable ChangesetId draft,
+    @Nullable DraftState state,
+    @Nullable ChangesetId change,
+    @Nullable ChangesetId landedAs,
     List<RepositoryPath> requireUnchanged,
     long fileCount,
     List<File> files,

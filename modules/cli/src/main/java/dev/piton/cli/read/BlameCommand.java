@@ -20,7 +20,7 @@ import picocli.CommandLine.Command;
     name = "blame",
     description = "Show the changeset that last modified each line of a file.",
     footer =
-        "%nEach line starts with the sequence number, the date and the author. With --json only the ranges are printed.")
+        "%nEach line starts with the sequence number, the date, the proposer and the author. With --json only the ranges are printed.")
 public final class BlameCommand extends FileCommand {
   private static final int MAX_AUTHOR_WIDTH = 24;
 
@@ -76,7 +76,10 @@ public final class BlameCommand extends FileCommand {
         Math.min(MAX_AUTHOR_WIDTH, measureColumn(ranges, BlameCommand::formatAuthorName));
     int numberWidth =
         measureColumn(ranges, range -> Integer.toString(range.startLine() + range.lineCount() - 1));
-    String originFormat = "%" + sequenceWidth + "s %s %-" + authorWidth + "s ";
+    int proposerWidth =
+        Math.min(MAX_AUTHOR_WIDTH, measureColumn(ranges, BlameCommand::formatProposer));
+    String originFormat =
+        "%" + sequenceWidth + "s %s %-" + proposerWidth + "s %-" + authorWidth + "s ";
     int lineStart = 0;
     for (BlameResult.Range range : ranges) {
       String origin =
@@ -84,6 +87,7 @@ public final class BlameCommand extends FileCommand {
               originFormat,
               ChangesetText.formatSequence(range.sequence()),
               range.time().toLocalDate(),
+              formatProposer(range),
               formatAuthorName(range));
       for (int index = 0; index < range.lineCount(); index++) {
         int lineEnd = lineStart;
@@ -102,6 +106,11 @@ public final class BlameCommand extends FileCommand {
   private static int measureColumn(
       List<BlameResult.Range> ranges, Function<BlameResult.Range, String> formatter) {
     return ranges.stream().map(formatter).mapToInt(String::length).reduce(1, Math::max);
+  }
+
+  /** It precedes the author, whose free text therefore cannot imitate it. */
+  private static String formatProposer(BlameResult.Range range) {
+    return "[" + TerminalText.escapeLine(range.proposer()) + "]";
   }
 
   private static String formatAuthorName(BlameResult.Range range) {

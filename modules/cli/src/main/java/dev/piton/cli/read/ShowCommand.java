@@ -39,10 +39,20 @@ public final class ShowCommand implements Subcommand {
 
   private static void printHeader(Output output, ShowPage page) {
     LogEntry entry =
-        new LogEntry(page.changeset(), page.sequence(), page.author(), page.time(), page.message());
+        new LogEntry(
+            page.changeset(),
+            page.sequence(),
+            page.author(),
+            page.proposer(),
+            page.time(),
+            page.message());
     String extraFields =
         ChangesetText.formatField("parent", page.parent())
             + ChangesetText.formatField("draft", page.draft())
+            + ChangesetText.formatField(
+                "state", page.state() == null ? null : page.state().getWireName())
+            + ChangesetText.formatField("change", page.change())
+            + ChangesetText.formatField("landed_as", page.landedAs())
             + ChangesetText.formatField("git", page.gitCommit());
     ChangesetText.printDetails(output, entry, extraFields);
     output.print(page.fileCount() > 0 ? "\n" : "");

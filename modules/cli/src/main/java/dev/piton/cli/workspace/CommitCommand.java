@@ -7,23 +7,30 @@ import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.JsonOption;
 import dev.piton.cli.framework.Subcommand;
 import dev.piton.workspace.Workspace;
+import dev.piton.workspace.commit.Amendments;
 import dev.piton.workspace.commit.CommitRequest;
 import dev.piton.workspace.commit.Drafts;
 import dev.piton.workspace.state.Base;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(
     name = "commit",
     description = "Store the local changes as a draft on the server, and print its id.")
 public final class CommitCommand implements Subcommand {
+  @Option(
+      names = "--amend",
+      description = "Replace the top draft, in the same change. Without -m, keep its message.")
+  private boolean isAmendment;
+
   @Mixin private CommitOptions options;
   @Mixin private IdempotencyOption idempotency;
   @Mixin private JsonOption json;
 
   @Override
   public void run(Invocation invocation) {
-    if (!options.hasMessage() && !options.isResolved()) {
+    if (!options.hasMessage() && !options.isResolved() && !isAmendment) {
       throw new CommandException(ExitCode.USAGE, "commit needs a message (-m)");
     }
     Workspaces.runInWorkspace(
@@ -51,9 +58,11 @@ public final class CommitCommand implements Subcommand {
         request,
         hasRebased -> {
           Base result =
-              hasRebased && workspace.getStatusOf(request.paths()).scan().changes().isEmpty()
-                  ? workspace.getState().base()
-                  : new Base(Drafts.commitChanges(workspace, request), null);
+              isAmendment
+                  ? new Base(Amendments.amendDraft(workspace, request, !options.hasAuthor()), null)
+                  : hasRebased && workspace.getStatusOf(request.paths()).scan().changes().isEmpty()
+                      ? workspace.getState().base()
+                      : new Base(Drafts.commitChanges(workspace, request), null);
           Workspaces.printChangeset(invocation, json, result);
           if (!result.equals(workspace.getState().base())) {
             invocation.printWarning(

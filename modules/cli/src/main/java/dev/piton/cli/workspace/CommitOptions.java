@@ -43,13 +43,21 @@ final class CommitOptions {
       description = "Confirm that the files that status lists as unresolved were reviewed.")
   private boolean isResolved;
 
-  /** Returns whether an option describes local changes. */
+  /** Returns whether an option other than the message describes local changes. */
   boolean needsWorkspace() {
-    return message != null || author != null || isResolved || !paths.isEmpty();
+    return author != null || isResolved || !paths.isEmpty();
   }
 
   List<RepositoryPath> getRequireUnchanged() {
     return requireUnchanged;
+  }
+
+  @Nullable String getMessage() {
+    return message;
+  }
+
+  boolean hasAuthor() {
+    return author != null;
   }
 
   boolean hasMessage() {

@@ -1,5 +1,7 @@
 package dev.piton.cli.workspace;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.piton.api.KeyLookups;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
@@ -51,17 +53,25 @@ public final class LandCommand implements Subcommand {
       description = "With --draft: land only if this draft is open. Repeatable.")
   private List<ChangesetId> requireOpen = new ArrayList<>();
 
+  @Option(
+      names = "--squash",
+      description = "Land the stack as one changeset, with the message of -m.")
+  private boolean isSquash;
+
   @Mixin private CommitOptions options;
   @Mixin private IdempotencyOption idempotency;
   @Mixin private JsonOption json;
 
   @Override
   public void run(Invocation invocation) {
+    if (isSquash && requireNonNullElse(options.getMessage(), "").isBlank()) {
+      throw new CommandException(ExitCode.USAGE, "--squash needs a message (-m)");
+    }
     if (draft != null) {
-      if (options.needsWorkspace()) {
+      if (options.needsWorkspace() || (options.hasMessage() && !isSquash)) {
         throw new CommandException(
             ExitCode.USAGE,
-            "--draft lands a draft as it is, and takes only --require-unchanged, --require-open, --idempotency-key and --json");
+            "--draft lands a draft as it is, and takes only --require-unchanged, --require-open, --squash with -m, --idempotency-key and --json");
       }
       ChangesetId id = draft;
       runOnce(invocation, null, () -> landDraft(invocation, id));
@@ -78,7 +88,9 @@ public final class LandCommand implements Subcommand {
               workspace,
               () -> {
                 CommitRequest request =
-                    options.createRequest(invocation, workspace, invocation.getCaller());
+                    options
+                        .createRequest(invocation, workspace, invocation.getCaller())
+                        .withSquash(isSquash);
                 Workspaces.runAfterRebase(
                     invocation,
                     workspace,
@@ -147,7 +159,8 @@ public final class LandCommand implements Subcommand {
 
   private void landDraft(Invocation invocation, ChangesetId id) {
     LandRequest request =
-        WorkspaceLander.createDraftRequest(id, options.getRequireUnchanged(), requireOpen);
+        WorkspaceLander.createDraftRequest(
+            id, options.getRequireUnchanged(), requireOpen, options.getMessage());
     Repository repository = invocation.getRepository();
     LandResult result =
         repository.land(

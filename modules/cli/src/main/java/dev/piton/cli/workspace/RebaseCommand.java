@@ -1,6 +1,7 @@
 package dev.piton.cli.workspace;
 
 import dev.piton.api.Revision;
+import dev.piton.api.query.AuthorRights;
 import dev.piton.api.query.ConflictException;
 import dev.piton.cli.framework.CommandException;
 import dev.piton.cli.framework.ExitCode;
@@ -9,6 +10,7 @@ import dev.piton.cli.framework.JsonOption;
 import dev.piton.cli.framework.Subcommand;
 import dev.piton.model.ChangesetId;
 import dev.piton.workspace.Workspace;
+import dev.piton.workspace.commit.Rebases;
 import dev.piton.workspace.state.Base;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -43,10 +45,22 @@ public final class RebaseCommand implements Subcommand {
           "With --draft: have only another subject's rights in the change, as a merge queue must.")
   private boolean isNotAsAuthor;
 
+  @Option(
+      names = "--as-author",
+      description = "Restore a draft of your own change that was discarded or replaced.")
+  private boolean isAsAuthor;
+
   @Mixin private JsonOption json;
 
   @Override
   public void run(Invocation invocation) {
+    if (isAsAuthor && isNotAsAuthor) {
+      throw new CommandException(ExitCode.USAGE, "--as-author contradicts --not-as-author");
+    }
+    AuthorRights rights =
+        isAsAuthor
+            ? AuthorRights.RESTORE
+            : isNotAsAuthor ? AuthorRights.NONE : AuthorRights.DEFAULT;
     if (draft != null) {
       if (keepsConflicts) {
         throw new CommandException(
@@ -58,7 +72,7 @@ public final class RebaseCommand implements Subcommand {
           new Base(
               invocation
                   .getQueries()
-                  .rebaseDraft(invocation.getCaller(), draft, onto, List.of(), !isNotAsAuthor),
+                  .rebaseDraft(invocation.getCaller(), draft, onto, List.of(), rights),
               null));
       return;
     }
@@ -70,7 +84,8 @@ public final class RebaseCommand implements Subcommand {
           invocation,
           json,
           workspace,
-          Workspaces.createRebases(invocation, workspace).rebaseStack(onto, keepsConflicts));
+          new Rebases(workspace, invocation.getQueries(), invocation.getCaller(), rights)
+              .rebaseStack(onto, keepsConflicts));
     } catch (ConflictException e) {
       throw Workspaces.describeConflict("the draft", e);
     }

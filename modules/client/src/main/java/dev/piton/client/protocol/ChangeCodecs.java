@@ -5,6 +5,7 @@ import dev.piton.api.FileEdit;
 import dev.piton.api.ImportedCommit;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
+import dev.piton.api.Lineage;
 import dev.piton.model.BlobId;
 import dev.piton.model.Codec;
 import dev.piton.model.CorruptDataException;
@@ -18,8 +19,19 @@ import java.util.List;
 
 /** The binary forms of changes and lands. */
 final class ChangeCodecs {
+  /** Of a draft. A sender before release 0.7.0 omits the lineage. */
   static final Codec<Change> CHANGE =
-      new Codec<>(ChangeCodecs::writeChange, ChangeCodecs::readChange);
+      new Codec<>(
+          (change, encoder) -> {
+            writeChange(change, encoder);
+            if (change.lineage() != null) {
+              change.lineage().writeTo(encoder);
+            }
+          },
+          decoder ->
+              readChange(decoder)
+                  .withLineage(decoder.hasRemaining() ? Lineage.readFrom(decoder) : null));
+
   static final Codec<LandRequest> LAND_REQUEST =
       new Codec<>(ChangeCodecs::writeRequest, ChangeCodecs::readRequest);
   static final Codec<LandResult> LAND_RESULT =
@@ -88,12 +100,10 @@ final class ChangeCodecs {
     encoder.writeString(request.idempotencyKey());
     switch (request) {
       case LandRequest.OfChange land -> writeChange(land.change(), encoder.writeByte(0));
+      case LandRequest.OfDraft land when land.squashMessage() != null ->
+          writeConditions(land, encoder.writeByte(5)).writeString(land.squashMessage());
       case LandRequest.OfDraft land when !land.requireOpen().isEmpty() ->
-          encoder
-              .writeByte(4)
-              .writeDigest(land.draft().digest())
-              .writeList(land.requireUnchanged(), (path, output) -> output.writePath(path))
-              .writeList(land.requireOpen(), (id, output) -> output.writeDigest(id.digest()));
+          writeConditions(land, encoder.writeByte(4));
       case LandRequest.OfDraft land when land.requireUnchanged().isEmpty() ->
           encoder.writeByte(1).writeDigest(land.draft().digest());
       case LandRequest.OfDraft land ->
@@ -109,22 +119,31 @@ final class ChangeCodecs {
     }
   }
 
+  private static Encoder writeConditions(LandRequest.OfDraft land, Encoder encoder) {
+    return encoder
+        .writeDigest(land.draft().digest())
+        .writeList(land.requireUnchanged(), (path, output) -> output.writePath(path))
+        .writeList(land.requireOpen(), (id, output) -> output.writeDigest(id.digest()));
+  }
+
   private static LandRequest readRequest(Decoder decoder) {
     String key = decoder.readString();
-    return switch (decoder.readByte()) {
+    int type = decoder.readByte();
+    return switch (type) {
       case 0 -> new LandRequest.OfChange(key, readChange(decoder));
       case 1 -> new LandRequest.OfDraft(key, decoder.readChangesetId());
       case 2 ->
           new LandRequest.OfImport(
               key, decoder.readChangesetId(), decoder.readList(ImportedCommit::readFrom));
       case 3 -> new LandRequest.OfDraft(key, decoder.readChangesetId(), readRequiredPaths(decoder));
-      case 4 ->
+      case 4, 5 ->
           new LandRequest.OfDraft(
               key,
               decoder.readChangesetId(),
               readRequiredPaths(decoder),
               decoder.readList(
-                  "require_open count", Limits.MAX_STACK_DRAFT_COUNT, Decoder::readChangesetId));
+                  "require_open count", Limits.MAX_STACK_DRAFT_COUNT, Decoder::readChangesetId),
+              type == 5 ? decoder.readString() : null);
       default -> throw new CorruptDataException("a land request has an unknown type");
     };
   }

@@ -59,7 +59,12 @@ public final class ContentUploader {
     uploader.flushBatch();
     return hasUploads
         ? new Change(
-            change.base(), change.author(), change.message(), files, change.requireUnchanged())
+            change.base(),
+            change.author(),
+            change.message(),
+            files,
+            change.requireUnchanged(),
+            change.lineage())
         : change;
   }
 

@@ -144,7 +144,7 @@ public record Rpc<Q, A>(
 
   public static final Rpc<BlameRequest, Blame> READ_BLAME =
       create(
-          "read-blame",
+          "read-blame-2",
           Kind.QUERY,
           new Codec<>(
               (request, encoder) ->
@@ -155,11 +155,32 @@ public record Rpc<Q, A>(
 
   public static final Rpc<BlameBatch.Request, BlameBatch> READ_BLAMES =
       create(
-          "read-blames",
+          "read-blames-2",
           Kind.QUERY,
           new Codec<>(BlameBatch.Request::writeTo, BlameBatch.Request::readFrom),
-          new Codec<>(BlameBatch::writeTo, BlameBatch::readFrom),
+          new Codec<>(
+              (batch, encoder) -> batch.writeTo(encoder, Blame::writeTo),
+              decoder -> BlameBatch.readFrom(decoder, Blame::readFrom)),
           (repository, _, request) -> repository.readBlames(request));
+
+  /** For senders of release 0.6.0. */
+  private static final Rpc<BlameRequest, Blame> READ_BLAME_WITHOUT_PROPOSERS =
+      create(
+          "read-blame",
+          Kind.QUERY,
+          READ_BLAME.requestCodec(),
+          new Codec<>(Blame::writeWithoutProposers, Blame::readWithoutProposers),
+          READ_BLAME.handler());
+
+  private static final Rpc<BlameBatch.Request, BlameBatch> READ_BLAMES_WITHOUT_PROPOSERS =
+      create(
+          "read-blames",
+          Kind.QUERY,
+          READ_BLAMES.requestCodec(),
+          new Codec<>(
+              (batch, encoder) -> batch.writeTo(encoder, Blame::writeWithoutProposers),
+              decoder -> BlameBatch.readFrom(decoder, Blame::readWithoutProposers)),
+          READ_BLAMES.handler());
 
   public static final Rpc<List<StoredObject>, Boolean> PUT_OBJECTS =
       create(
@@ -239,6 +260,8 @@ public record Rpc<Q, A>(
           READ_HISTORY,
           READ_BLAME,
           READ_BLAMES,
+          READ_BLAME_WITHOUT_PROPOSERS,
+          READ_BLAMES_WITHOUT_PROPOSERS,
           PUT_OBJECTS,
           LAND,
           CREATE_DRAFT,

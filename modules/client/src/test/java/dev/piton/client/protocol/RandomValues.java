@@ -230,7 +230,8 @@ record RandomValues(Random random) {
         point,
         createList(() ->
             new Blame.Range(
-                random.nextInt(1, 1000), new Blame.Origin(point, createName(), createTime()))));
+                random.nextInt(1, 1000),
+                new Blame.Origin(point, createName(), createTime(), createName()))));
   }
 
   Want createWant() {

@@ -20,6 +20,7 @@ import dev.piton.model.TreeValue;
 import dev.piton.query.blame.BlameRecords.State;
 import dev.piton.query.blame.FileHistory.Write;
 import dev.piton.query.read.Interruptions;
+import dev.piton.query.read.Proposers;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -126,10 +127,12 @@ public final class BlameService {
   private @Nullable Blame readLandedBlame(Write write) {
     State state = loadState(write);
     return state.isText()
-        ? BlameDerivation.toBlame(
-            new Blame.HistoryPoint(write.changeset(), write.sequence()),
-            state.attribution(),
-            this::readLandedOrigin)
+        ? Proposers.completeBlame(
+            repository,
+            BlameDerivation.toBlame(
+                new Blame.HistoryPoint(write.changeset(), write.sequence()),
+                state.attribution(),
+                this::readLandedOrigin))
         : null;
   }
 

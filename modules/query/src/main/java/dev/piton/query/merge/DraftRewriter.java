@@ -6,8 +6,10 @@ import dev.piton.api.Change;
 import dev.piton.api.Deadline;
 import dev.piton.api.DraftUpdate;
 import dev.piton.api.FileEdit;
+import dev.piton.api.Lineage;
 import dev.piton.api.Repository;
 import dev.piton.api.RequestContext;
+import dev.piton.api.query.AuthorRights;
 import dev.piton.api.query.ConflictException;
 import dev.piton.api.query.Queries;
 import dev.piton.model.Changeset;
@@ -52,7 +54,7 @@ public final class DraftRewriter {
   /** Implements {@link Queries#rebaseDraft}. */
   public ChangesetId rebaseDraft(
       Caller caller, ChangesetId draft, Snapshot onto, List<FileEdit> resolutions) {
-    return rebaseDraft(caller, draft, onto, resolutions, List.of(), true);
+    return rebaseDraft(caller, draft, onto, resolutions, List.of(), AuthorRights.DEFAULT);
   }
 
   /** Also adds {@code requiredPaths} to the {@code require_unchanged} of the new top draft. */
@@ -62,7 +64,7 @@ public final class DraftRewriter {
       Snapshot onto,
       List<FileEdit> resolutions,
       List<RepositoryPath> requiredPaths,
-      boolean isAsAuthor) {
+      AuthorRights rights) {
     DraftStack stack = DraftStack.readStack(repository, draft);
     if (stack.drafts().isEmpty()) {
       throw PitonException.invalidRequest("draft=" + draft + " is a landed changeset, not a draft");
@@ -79,7 +81,7 @@ public final class DraftRewriter {
       }
       top =
           new StackRebase(repository, keyed, stack, onto.changeset(), resolutions)
-              .rebaseStack(requiredPaths, isAsAuthor);
+              .rebaseStack(requiredPaths, rights);
     }
     if (top.equals(onto.changeset())) {
       throw PitonException.invalidRequest(
@@ -155,10 +157,11 @@ public final class DraftRewriter {
     String message =
         "Revert \""
             + title.substring(0, title.offsetByCodePoints(0, titleLength))
-            + "\""
-            + RevertMessages.formatTrailer(id);
+            + "\"\n\nThis reverts changeset "
+            + id
+            + ".\n";
     content.flushBatch();
-    return Change.of(onto.changeset(), author, message, edits);
+    return Change.of(onto.changeset(), author, message, edits).withLineage(Lineage.ofRevert(id));
   }
 
   /** Throws {@link ConflictException} unless {@code files} is empty. */

@@ -3,6 +3,7 @@ package dev.piton.query.merge;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.DraftStatus;
+import dev.piton.api.Lineage;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.FileChange;
 import dev.piton.model.RepositoryPath;
@@ -290,9 +291,7 @@ final class LandedDrafts {
       Delta delta, long basePosition, long after, @Nullable Long undonePosition) {
     ChangesetId undone = undonePosition == null ? null : onto.readStep(undonePosition).id();
     Predicate<Step> isRevert =
-        step ->
-            undone != null
-                && RevertMessages.isRevertOf(onto.repository(), step.changeset(), undone);
+        step -> undone != null && undone.equals(Lineage.findReverted(step.changeset()));
     long position = onto.getTop().position();
     while (position > after) {
       List<MergedFile> effects = listEffects(delta, basePosition, position);

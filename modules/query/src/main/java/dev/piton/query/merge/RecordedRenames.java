@@ -1,5 +1,6 @@
 package dev.piton.query.merge;
 
+import dev.piton.api.Lineage;
 import dev.piton.api.Repository;
 import dev.piton.model.Changeset;
 import dev.piton.model.FileChange;
@@ -51,7 +52,7 @@ record RecordedRenames(
                     Stream.ofNullable(changeset.files().findFile(repository::readObject, path)))
                 .toList()
             : selectFiles(repository, changeset, file -> paths.contains(file.path()));
-    boolean isRevert = RevertMessages.isRevert(repository, changeset);
+    boolean isRevert = Lineage.findReverted(changeset) != null;
     Set<RepositoryPath> sources = new HashSet<>();
     for (FileChange file : files) {
       if (file.copySource() != null) {
@@ -82,7 +83,7 @@ record RecordedRenames(
                 || (file.copySource() != null
                     && isSource.test(file.copySource().path())
                     && copyCounts.merge(file.copySource().path(), 1, Integer::sum) <= 2);
-    boolean isRevert = RevertMessages.isRevert(repository, changeset);
+    boolean isRevert = Lineage.findReverted(changeset) != null;
     Set<RepositoryPath> vacatedPaths = new HashSet<>();
     for (FileChange file : selectFiles(repository, changeset, isRelevant)) {
       if (file.isDeletion()) {

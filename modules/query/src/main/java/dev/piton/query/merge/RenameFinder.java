@@ -76,7 +76,9 @@ record RenameFinder(
     reusedPaths.removeIf(path ->
         ours.getFile(path) == null
             || takenPaths.contains(path)
-            || (locations.unknownPaths().contains(path) && !isUnchanged.test(path)));
+            || (!isUnchanged.test(path)
+                && (locations.unknownPaths().contains(path)
+                    || !isSimilar(content, baseTree.getFile(path), ours.getFile(path)))));
     Map<RepositoryPath, RepositoryPath> origins = findOrigins(reusedPaths, false);
     for (RepositoryPath path : reusedPaths) {
       if (origins.getOrDefault(path, path).equals(path)) {

@@ -10,7 +10,9 @@ import dev.piton.api.DraftState;
 import dev.piton.api.DraftStatus;
 import dev.piton.api.DraftUpdate;
 import dev.piton.api.FileEdit;
+import dev.piton.api.Lineage;
 import dev.piton.api.Repository;
+import dev.piton.api.query.AuthorRights;
 import dev.piton.api.query.ConflictException;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
@@ -63,6 +65,7 @@ final class StackRebase implements StackMerge.DraftSink {
   private final Set<ChangesetId> amendments = new HashSet<>();
 
   private boolean isPreview;
+  private boolean mayRestore;
 
   /** The subject whose rights as an author this rebase has, or null if it has none. */
   private @Nullable String authorSubject;
@@ -91,8 +94,9 @@ final class StackRebase implements StackMerge.DraftSink {
    * Returns the new top draft, or {@code onto} if no draft changes anything there. Returns null if
    * another attempt with the caller's key, or another rebase of its drafts, was published first.
    */
-  @Nullable ChangesetId rebaseStack(List<RepositoryPath> requiredPaths, boolean isAsAuthor) {
-    authorSubject = isAsAuthor ? caller.subject() : null;
+  @Nullable ChangesetId rebaseStack(List<RepositoryPath> requiredPaths, AuthorRights rights) {
+    authorSubject = rights == AuthorRights.NONE ? null : caller.subject();
+    mayRestore = rights == AuthorRights.RESTORE;
     ChangesetId result = stageStack(requiredPaths);
     if (!replacements.isEmpty()
         || (!droppedDrafts.isEmpty()
@@ -271,7 +275,7 @@ final class StackRebase implements StackMerge.DraftSink {
       }
       // A resolution is a review, but only the owner's can reopen a change.
       if (draftsWithCleanEdits.contains(status.draft())
-          || (!isPreview && !isOwner(status) && newDrafts.containsKey(status.draft()))) {
+          || (!isPreview && newDrafts.containsKey(status.draft()))) {
         SupersededDrafts.checkNotClosed(stack, status);
       }
       if (!hasSameTrees(status.openDraft(), newDrafts.get(status.draft()))
@@ -305,27 +309,10 @@ final class StackRebase implements StackMerge.DraftSink {
     DraftStatus topStatus = statuses.get(stack.getTop().id());
     ChangesetId open = status.openDraft();
     return topStatus != null
-        && (topStatus.state() == DraftState.OPEN
-            || (!isPreview
-                && (!isOwner(status)
-                    || (open != null && isCreatedByCaller(open))
-                    || isOntoOutdated(status))));
-  }
-
-  private boolean isCreatedByCaller(ChangesetId draft) {
-    return repository.readChangeset(draft).description().subject().equals(caller.subject());
-  }
-
-  private boolean isOntoOutdated(DraftStatus status) {
-    return SupersededDrafts.isBaseOutdated(
-        repository,
-        ontoStack.stack().getBaseSequence(),
-        Stream.concat(
-                Stream.of(status.draft()),
-                replacements.stream()
-                    .filter(each -> each.source().equals(status.draft()))
-                    .map(DraftUpdate.Replacement::draft))
-            .toList());
+        && (topStatus.state() == DraftState.OPEN || !isPreview)
+        && !(mayRestore
+            && isOwner(status)
+            && (open == null || status.draft().equals(topStatus.draft())));
   }
 
   /**
@@ -425,7 +412,17 @@ final class StackRebase implements StackMerge.DraftSink {
 
   private void stageDraft(
       ChangesetId source, ChangesetId base, String author, String message, List<FileEdit> edits) {
-    topChange = new Change(base, author, message, edits, orphanedPaths);
+    Lineage.Kind kind = resolutions.isEmpty() ? Lineage.Kind.REBASE : Lineage.Kind.RESOLUTION;
+    topChange =
+        new Change(
+            base,
+            author,
+            message,
+            edits,
+            orphanedPaths,
+            statuses.containsKey(source)
+                ? Lineage.ofRewrite(repository, kind, source)
+                : Lineage.ORIGINAL);
     orphanedPaths.clear();
     content.flushBatch();
     top = repository.getDrafts().stageDraft(caller, requireNonNull(topChange));

@@ -10,6 +10,7 @@ import dev.piton.api.DraftQuery;
 import dev.piton.api.DraftState;
 import dev.piton.api.DraftStatus;
 import dev.piton.api.FileEdit;
+import dev.piton.api.Lineage;
 import dev.piton.api.Repository;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
@@ -18,13 +19,11 @@ import dev.piton.model.FileChange;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.query.read.DraftStack;
-import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -36,22 +35,20 @@ final class SupersededDrafts {
 
   /**
    * Throws CONFLICT if the change of {@code status} has neither an open draft nor a final land
-   * after the stack's base: a rebase dropped it, or its rebase was abandoned. The latter is no
-   * obstacle for the top draft, since the abandon of a rebase alone leaves its source valid.
+   * after the stack's base: a rebase dropped it, or its rebase was abandoned.
    */
   static void checkNotClosed(Ancestry stack, DraftStatus status) {
     Repository repository = stack.repository();
     boolean isTop = status.draft().equals(stack.getTop().id());
     if (status.openDraft() != null
         || endsWithLand(stack, status)
-        || (isTop && endsWithAbandonedRebase(repository, status))
         || isReopened(repository, status.draft())) {
       return;
     }
     throw new PitonException(
         ErrorCode.CONFLICT,
         isTop
-            ? "draft=%s is closed, because a rebase dropped it or moved it before its change's land, so only subject=%s can apply it again, as its author and onto main's latest version of its files"
+            ? "draft=%s is closed, because a rebase dropped it or moved it before its change's land, so only subject=%s can apply it again, with as_author=true or piton rebase --as-author"
                 .formatted(status.draft(), PitonException.quoteValue(status.owner()))
             : "the lower draft="
                 + status.draft()
@@ -101,18 +98,6 @@ final class SupersededDrafts {
     return !main.readSteps(paths, baseSequence, main.getTop().position(), false, 1).isEmpty();
   }
 
-  /** An abandon does not account for the closing of a later draft. */
-  private static boolean endsWithAbandonedRebase(Repository repository, DraftStatus status) {
-    OffsetDateTime time =
-        streamDrafts(repository, status, DraftState.SUPERSEDED)
-            .map(DraftEntry::time)
-            .reduce(
-                repository.readChangeset(status.draft()).description().time(),
-                BinaryOperator.maxBy(OffsetDateTime.timeLineOrder()));
-    return streamDrafts(repository, status, DraftState.ABANDONED)
-        .anyMatch(entry -> !entry.time().isBefore(time));
-  }
-
   /**
    * Returns a staged draft that records the drop of a draft that had landed, or null if the states
    * show the drop. No state does if the change ends with its land. The marker is a copy of the
@@ -132,12 +117,13 @@ final class SupersededDrafts {
         .stageDraft(
             caller.deriveDraftKey(status.draft()),
             Change.of(
-                requireNonNull(draft.parent()),
-                draft.description().author(),
-                formatMarkerMessage(status),
-                Delta.readFiles(repository, draft).stream()
-                    .map(file -> FileEdit.of(file.path(), file.value(), null))
-                    .toList()));
+                    requireNonNull(draft.parent()),
+                    draft.description().author(),
+                    formatMarkerMessage(status),
+                    Delta.readFiles(repository, draft).stream()
+                        .map(file -> FileEdit.of(file.path(), file.value(), null))
+                        .toList())
+                .withLineage(null));
   }
 
   /** This is a stored format. No other draft of the change can know the id of its latest land. */
@@ -164,7 +150,8 @@ final class SupersededDrafts {
     Repository repository = stack.repository();
     Predicate<DraftEntry> followsLand =
         entry ->
-            entry.message().equals(formatMarkerMessage(status))
+            (entry.message().equals(formatMarkerMessage(status))
+                    && Lineage.isUnrecorded(repository.readChangeset(entry.changeset())))
                 || DraftStack.readStack(repository, entry.parent()).getBaseSequence()
                     >= status.landings().getLast().sequence();
     return streamDrafts(repository, status, DraftState.SUPERSEDED).noneMatch(followsLand)

@@ -1,6 +1,7 @@
 package dev.piton.query.read;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.HistoryEntry;
 import dev.piton.api.Repository;
@@ -16,6 +17,7 @@ import dev.piton.model.Text;
 import dev.piton.model.TreeValue;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** Turns changesets into log entries, with long messages read in batches. */
 public final class LogEntries {
@@ -70,10 +72,14 @@ public final class LogEntries {
     }
     RequestContext.getCurrent().holdMemory(TEXT_FACTOR * batchBytes);
     BlobPrefetcher blobs = new BlobPrefetcher(repository, longMessages.stream());
-    return headers.stream().limit(count).map(header -> toEntry(header, blobs)).toList();
+    List<Header> batch = headers.subList(0, count);
+    Map<ChangesetId, String> proposers = Proposers.readProposers(repository, batch);
+    return batch.stream()
+        .map(header -> toEntry(header, requireNonNull(proposers.get(header.id)), blobs))
+        .toList();
   }
 
-  private static LogEntry toEntry(Header header, BlobPrefetcher blobs) {
+  private static LogEntry toEntry(Header header, String proposer, BlobPrefetcher blobs) {
     Description description = header.changeset.description();
     String message =
         switch (description.message()) {
@@ -81,6 +87,11 @@ public final class LogEntries {
           case Text.Stored stored -> new String(blobs.readBytes(stored.blob()), UTF_8);
         };
     return new LogEntry(
-        header.id, header.changeset.sequence(), description.author(), description.time(), message);
+        header.id,
+        header.changeset.sequence(),
+        description.author(),
+        proposer,
+        description.time(),
+        message);
   }
 }

@@ -9,7 +9,9 @@ import static dev.piton.query.Fixtures.toPaths;
 import static dev.piton.testing.InMemoryRepository.ADMIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piton.api.Change;
 import dev.piton.api.FileEdit;
+import dev.piton.api.LandRequest;
 import dev.piton.api.Revision;
 import dev.piton.api.query.ShowPage;
 import dev.piton.model.ChangesetId;
@@ -71,6 +73,55 @@ class FileIdentityTest extends MergeTestBase {
             listConflicts(
                 createDraft(base, deleteFile("current"), copyFile("current", "moved", FIRST))))
         .containsExactly("moved rename_delete");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void renameDoesNotMoveAnUnrelatedFileOfAnOlderRevision(boolean isRenamed) {
+    landFiles(deleteFile("current"));
+    if (isRenamed) {
+      landFiles(writeText("new", SUFFIX));
+      landFiles(deleteFile("new"), copyFile("new", "current", SUFFIX));
+    } else {
+      landFiles(writeText("current", SUFFIX));
+    }
+    ChangesetId draft =
+        createDraft(readTip(), deleteFile("current"), copyFile("current", "moved", SUFFIX));
+
+    assertFailure(ErrorCode.CONFLICT, "rename_delete", () -> rebaseOnto(draft, base));
+  }
+
+  @Test
+  void renameDoesNotMoveAnUnrelatedFileThatMainAddedAtItsPath() {
+    landFiles(deleteFile("current"));
+    landFiles(writeText("current", SUFFIX));
+
+    assertThat(
+            listConflicts(
+                createDraft(base, deleteFile("current"), copyFile("current", "moved", FIRST))))
+        .containsExactly("moved rename_delete");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void messageOfARevertDoesNotTurnACopyIntoARename(boolean isLandedFromDraft) {
+    Change change =
+        Change.of(
+            base,
+            "author",
+            formatRevertMessage(base),
+            List.of(
+                writeText("current", editText("0 first", "5 main")),
+                copyFile("current", "copy", FIRST)));
+    if (isLandedFromDraft) {
+      landDraft(repository.createDraft(ADMIN, change));
+    } else {
+      repository.land(ADMIN, new LandRequest.OfChange("key", change));
+    }
+
+    assertThat(readFiles(rebaseDraft(createDraft(base, writeText("current", EDITED_FIRST)))))
+        .containsEntry("current", editText("0 first", "5 main", "20 edit"))
+        .containsEntry("copy", FIRST);
   }
 
   @Test

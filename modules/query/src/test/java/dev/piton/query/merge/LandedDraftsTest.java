@@ -8,6 +8,7 @@ import static dev.piton.testing.InMemoryRepository.ADMIN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import dev.piton.api.Change;
 import dev.piton.api.DraftStatus;
 import dev.piton.api.DraftUpdate;
 import dev.piton.api.FileEdit;
@@ -90,7 +91,7 @@ class LandedDraftsTest extends MergeTestBase {
     landRevert(landDraft(rebaseDraft(amended)));
     landRevert(first);
 
-    assertThat(readFiles(rebaseDraft(amended))).isEqualTo(Map.of("f", editText("2 amended")));
+    assertThat(readFiles(restoreDraft(amended))).isEqualTo(Map.of("f", editText("2 amended")));
   }
 
   @ParameterizedTest
@@ -183,7 +184,7 @@ class LandedDraftsTest extends MergeTestBase {
 
     assertFailure(ErrorCode.CONFLICT, "is closed", () -> rebaseDraft(upper));
     landFiles(writeText("other", ""));
-    landRevert(landDraft(rebaseDraft(lower)));
+    landRevert(landDraft(restoreDraft(lower)));
     assertThat(readFiles(rebaseDraft(upper))).containsEntry("f", editText("2 lower", "15 lower"));
   }
 
@@ -238,6 +239,23 @@ class LandedDraftsTest extends MergeTestBase {
 
     landRevert(revert);
     assertEmptyRebase(lower);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyAnEarlierReleaseRecordsARevertInItsMessage(boolean isEarlierRelease) {
+    ChangesetId landed = landDraft(lower);
+    Change change =
+        Change.of(
+            landed,
+            "author",
+            formatRevertMessage(landed),
+            List.of(writeText("f", editText("15 lower"))));
+    landDraft(repository.createDraft(ADMIN, isEarlierRelease ? change.withLineage(null) : change));
+
+    assertThat(readFiles(rebaseDraft(upper)))
+        .containsEntry(
+            "f", isEarlierRelease ? editText("2 lower", "15 lower") : editText("15 lower"));
   }
 
   @Test

@@ -13,6 +13,7 @@ import dev.piton.api.FileEdit;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.api.Revision;
+import dev.piton.api.query.AuthorRights;
 import dev.piton.api.query.ConflictException;
 import dev.piton.api.query.PageRequest;
 import dev.piton.api.query.Queries;
@@ -45,6 +46,10 @@ abstract class MergeTestBase {
       text = text.replace("line " + line.substring(0, line.indexOf(' ')) + ";", line);
     }
     return text;
+  }
+
+  static String formatRevertMessage(ChangesetId reverted) {
+    return "Revert \"title\"\n\nThis reverts changeset " + reverted + ".\n";
   }
 
   ChangesetId landFiles(FileEdit... files) {
@@ -93,6 +98,10 @@ abstract class MergeTestBase {
 
   ChangesetId rebaseOnto(ChangesetId draft, ChangesetId onto, FileEdit... resolutions) {
     return queries.rebaseDraft(ADMIN, draft, new Revision.Id(onto), List.of(resolutions));
+  }
+
+  ChangesetId restoreDraft(ChangesetId draft) {
+    return queries.rebaseDraft(ADMIN, draft, Revision.main(), List.of(), AuthorRights.RESTORE);
   }
 
   void assertEmptyRebase(ChangesetId draft) {

@@ -372,7 +372,7 @@ class StackResolutionTest extends MergeTestBase {
     assertFailure(ErrorCode.CONFLICT, "draft=" + lower + " is closed", () -> rebaseDraft(third));
     ChangesetId top =
         isReopened
-            ? rebaseOnto(third, rebaseDraft(lower))
+            ? rebaseOnto(third, restoreDraft(lower))
             : rebaseDraft(rebaseOnto(third, conflicting, writeText("notes", "main\n")));
     assertThat(readFiles(top))
         .containsEntry("notes", isReopened ? "draft\n" : "base\n")

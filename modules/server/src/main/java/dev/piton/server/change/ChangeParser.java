@@ -10,6 +10,7 @@ import dev.piton.api.LandRequest;
 import dev.piton.api.Repository;
 import dev.piton.api.RequestContext;
 import dev.piton.api.Revision;
+import dev.piton.api.query.AuthorRights;
 import dev.piton.api.query.Queries;
 import dev.piton.client.protocol.ContentUploader;
 import dev.piton.model.BlobId;
@@ -43,11 +44,12 @@ public final class ChangeParser {
   private List<RepositoryPath> requireUnchanged = List.of();
   private List<ChangesetId> requireOpen = List.of();
   private Revision onto = Revision.main();
-  private boolean isAsAuthor = true;
+  private AuthorRights rights = AuthorRights.DEFAULT;
+  private boolean isSquash;
 
   /** The request of a rebase. */
   public record Rebase(
-      ChangesetId draft, Revision onto, List<FileEdit> resolutions, boolean isAsAuthor) {}
+      ChangesetId draft, Revision onto, List<FileEdit> resolutions, AuthorRights rights) {}
 
   private ChangeParser(JsonReader reader, ContentUploader uploader) {
     this.reader = reader;
@@ -61,19 +63,27 @@ public final class ChangeParser {
         parseRequest(body, new ContentUploader(repository, caller), ChangeParser::readLandField);
     String key = requireField("idempotency_key", parser.idempotencyKey);
     if (parser.draft == null) {
-      if (!parser.requireOpen.isEmpty()) {
-        throw PitonException.invalidRequest("require_open needs the field draft");
+      if (!parser.requireOpen.isEmpty() || parser.isSquash) {
+        throw PitonException.invalidRequest(
+            (parser.isSquash ? "squash" : "require_open") + " needs the field draft");
       }
       return new LandRequest.OfChange(key, parser.finishChange());
     }
     if (parser.base != null
         || parser.files != null
         || parser.author != null
-        || parser.message != null) {
+        || (parser.message != null && !parser.isSquash)) {
       throw PitonException.invalidRequest(
-          "draft=" + parser.draft + " cannot be combined with base, files, author or message");
+          "draft="
+              + parser.draft
+              + " cannot be combined with base, files, author or message; only squash=true takes a message");
     }
-    return new LandRequest.OfDraft(key, parser.draft, parser.requireUnchanged, parser.requireOpen);
+    return new LandRequest.OfDraft(
+        key,
+        parser.draft,
+        parser.requireUnchanged,
+        parser.requireOpen,
+        parser.isSquash ? requireField("message", parser.message) : null);
   }
 
   /** As {@link #parseLand}, for a change that needs no key. */
@@ -94,11 +104,11 @@ public final class ChangeParser {
         parseRequest(body, new ContentUploader(repository, caller), ChangeParser::readRebaseField);
     ChangesetId draft = requireField("draft", parser.draft);
     if (parser.files == null) {
-      return new Rebase(draft, parser.onto, List.of(), parser.isAsAuthor);
+      return new Rebase(draft, parser.onto, List.of(), parser.rights);
     }
     Queries.checkPinned(parser.onto);
     parser.uploader.flushBatch();
-    return new Rebase(draft, parser.onto, parser.files, parser.isAsAuthor);
+    return new Rebase(draft, parser.onto, parser.files, parser.rights);
   }
 
   private static ChangeParser parseRequest(
@@ -126,6 +136,8 @@ public final class ChangeParser {
     if (field.equals("require_open")) {
       requireOpen =
           reader.readArray(field, Limits.MAX_STACK_DRAFT_COUNT, () -> readChangesetId(field));
+    } else if (field.equals("squash")) {
+      isSquash = reader.readBoolean(field);
     } else {
       readField(field);
     }
@@ -139,7 +151,8 @@ public final class ChangeParser {
     switch (field) {
       case "draft" -> readField(field);
       case "onto" -> onto = Revision.parse(reader.readTextOrNumber(field));
-      case "as_author" -> isAsAuthor = reader.readBoolean(field);
+      case "as_author" ->
+          rights = reader.readBoolean(field) ? AuthorRights.RESTORE : AuthorRights.NONE;
       case "resolutions" -> files = readFiles(field);
       default -> throw JsonReader.createUnknownFieldError(field);
     }

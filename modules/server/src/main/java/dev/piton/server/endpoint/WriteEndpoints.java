@@ -96,7 +96,7 @@ public final class WriteEndpoints {
     sendDraft(
         exchange,
         queries.rebaseDraft(
-            caller, request.draft(), request.onto(), request.resolutions(), request.isAsAuthor()));
+            caller, request.draft(), request.onto(), request.resolutions(), request.rights()));
   }
 
   private void serveRevert(Exchange exchange) throws IOException {

@@ -1,5 +1,6 @@
 package dev.piton.store.entry;
 
+import dev.piton.api.Lineage;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Decoder;
@@ -7,6 +8,7 @@ import dev.piton.model.Digest;
 import dev.piton.model.Encoder;
 import dev.piton.model.StoredObject;
 import dev.piton.model.TreeId;
+import dev.piton.store.storage.ChangeRules;
 import dev.piton.store.storage.DerivedTrees.StagedEdit;
 import dev.piton.store.storage.StateSummary;
 import dev.piton.store.storage.Storage;
@@ -20,26 +22,38 @@ import java.util.stream.Stream;
  * @param collectionCount as in {@link DraftCommand}; the lowest of the lands
  * @param indexesDrafts set if a land is that of a draft, unless an earlier release wrote the entry
  * @param usesChangeRules the same, for a later type of entry
+ * @param hasSquash set if a changeset lands several drafts at once
  */
 public record AdvanceCommand(
     ChangesetId expectedTip,
     long collectionCount,
     List<Land> lands,
     boolean indexesDrafts,
-    boolean usesChangeRules)
+    boolean usesChangeRules,
+    boolean hasSquash)
     implements StoreCommand {
+  public AdvanceCommand(
+      ChangesetId expectedTip,
+      long collectionCount,
+      List<Land> lands,
+      boolean indexesDrafts,
+      boolean usesChangeRules) {
+    this(expectedTip, collectionCount, lands, indexesDrafts, usesChangeRules, false);
+  }
+
   static AdvanceCommand readFrom(int type, Decoder decoder) {
     return new AdvanceCommand(
         decoder.readChangesetId(),
         decoder.readVarint(),
         decoder.readList(Land::readFrom),
         type != 0x03,
-        type == 0x0b);
+        type >= 0x0b,
+        type == 0x19);
   }
 
   @Override
   public int getType() {
-    return usesChangeRules ? 0x0b : indexesDrafts ? 0x06 : 0x03;
+    return hasSquash ? 0x19 : usesChangeRules ? 0x0b : indexesDrafts ? 0x06 : 0x03;
   }
 
   @Override
@@ -70,8 +84,19 @@ public record AdvanceCommand(
     return collectionCount == summary.collectionCount()
         && lands.stream()
             .flatMap(land -> land.changesets().stream())
-            .map(changeset -> Changeset.decode(changeset).description().draft())
-            .noneMatch(draft -> draft != null && storage.getDrafts().isAbandoned(draft));
+            .flatMap(changeset -> listLandedDrafts(Changeset.decode(changeset), storage).stream())
+            .noneMatch(storage.getDrafts()::isAbandoned);
+  }
+
+  /** Returns the drafts that land as {@code changeset}, lowest first. */
+  public List<ChangesetId> listLandedDrafts(Changeset changeset, Storage storage) {
+    ChangesetId draft = changeset.description().draft();
+    if (draft == null) {
+      return List.of();
+    }
+    return hasSquash && Lineage.isSquash(changeset.description())
+        ? new ChangeRules(storage).listStackDrafts(draft)
+        : List.of(draft);
   }
 
   @Override

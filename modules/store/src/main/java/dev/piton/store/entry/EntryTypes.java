@@ -2,6 +2,7 @@ package dev.piton.store.entry;
 
 import static dev.piton.api.ClusterVersion.V6;
 
+import dev.piton.api.ClusterVersion;
 import dev.piton.model.CorruptDataException;
 import dev.piton.model.Decoder;
 import java.util.HashMap;
@@ -29,6 +30,7 @@ public final class EntryTypes {
     // These raise the version, so their writer checks the voters' releases instead.
     addTypes(V6, BeginHistoryCommand::readFrom, 0x10, 0x14);
     addTypes(V6, ClusterVersionCommand::readFrom, 0x11);
+    addTypes(ClusterVersion.V7, AdvanceCommand::readFrom, 0x19);
   }
 
   private EntryTypes() {}

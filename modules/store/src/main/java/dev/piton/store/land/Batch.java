@@ -28,6 +28,7 @@ final class Batch {
   private long sizeBytes;
   private long fileCount;
   private boolean hasDrafts;
+  private boolean hasSquash;
   private long collectionCount = Long.MAX_VALUE;
 
   Batch(ChangesetId expectedTip, DerivedTrees trees) {
@@ -51,10 +52,15 @@ final class Batch {
     return lands.isEmpty();
   }
 
-  /** A large land starts a batch of its own, so that those ahead of it do not wait for it. */
+  /**
+   * A large land starts a batch of its own, so that those ahead of it do not wait for it. One
+   * squash bounds the draft events of an entry.
+   */
   boolean hasCapacityFor(PreparedLand land) {
     return isEmpty()
-        || (sizeBytes < TARGET_BYTES && fileCount + land.computeWeight() <= MAX_FILE_COUNT);
+        || (sizeBytes < TARGET_BYTES
+            && !(hasSquash && land.isSquash())
+            && fileCount + land.computeWeight() <= MAX_FILE_COUNT);
   }
 
   void addLand(
@@ -65,6 +71,7 @@ final class Batch {
             queued.key(), queued.fingerprint(), changesets, objects, stagedEdits));
     lands.add(queued);
     hasDrafts |= queued.land().commits().getFirst().description().draft() != null;
+    hasSquash |= queued.land().isSquash();
     landedTips.add(tip);
     collectionCount = Math.min(collectionCount, queued.collectionCount());
     fileCount += queued.land().computeWeight();
@@ -81,7 +88,8 @@ final class Batch {
         logClient
             .proposeEntry(
                 checkedTerm.isPresent() ? checkedTerm : logClient.getLeaderTerm(),
-                new AdvanceCommand(expectedTip, collectionCount, entryLands, hasDrafts, hasDrafts),
+                new AdvanceCommand(
+                    expectedTip, collectionCount, entryLands, hasDrafts, hasDrafts, hasSquash),
                 trees)
             // Waking every waiting request is kept off the apply thread.
             .thenAcceptAsync(this::completeLands, Thread::startVirtualThread);

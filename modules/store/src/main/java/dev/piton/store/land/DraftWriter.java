@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
+import dev.piton.api.ClusterVersion;
 import dev.piton.api.DraftState;
+import dev.piton.api.Lineage;
 import dev.piton.api.StoredDraftKeys;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
@@ -128,7 +130,7 @@ public final class DraftWriter {
                     null,
                     null,
                     requiredPaths,
-                    Map.of()),
+                    createExtensions(caller, change.lineage(), isListed)),
                 fileList),
             caller.draftKey());
     if (storage.getDrafts().findKeyHolder(changeset) != null) {
@@ -147,6 +149,28 @@ public final class DraftWriter {
             true);
     LogClient.awaitApplied(logClient.proposeEntry(entry, trees), Admission.computeTimeout(weight));
     return Objects.requireNonNullElse(findKeyHolder(changeset), (ChangesetId) draft.id());
+  }
+
+  /** The proposer of a rewrite comes from the index, so no sender can choose it. */
+  private Map<String, String> createExtensions(
+      Caller caller, @Nullable Lineage lineage, boolean isListed) {
+    if (lineage == null) {
+      return Map.of();
+    }
+    if (lineage.predecessor() == null) {
+      return lineage.toExtensions(caller.subject());
+    }
+    if (isListed) {
+      throw PitonException.invalidRequest("a draft with a predecessor must be staged first");
+    }
+    String proposer = storage.getDrafts().readProposer(lineage.predecessor(), storage.getObjects());
+    if (lineage.kind() == Lineage.Kind.AMENDMENT) {
+      caller.checkCanActFor(proposer);
+    }
+    // The index lists a rewrite under its proposer too, which a store of release 0.6.0 would not.
+    return logClient.getClusterVersion() < ClusterVersion.V7
+        ? Map.of()
+        : lineage.toExtensions(proposer);
   }
 
   /** Returns the listed draft with the key of {@code draft}, or null. Throws if it is abandoned. */

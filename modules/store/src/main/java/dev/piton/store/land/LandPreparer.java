@@ -6,6 +6,8 @@ import dev.piton.api.DraftState;
 import dev.piton.api.ImportedCommit;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
+import dev.piton.api.Lineage;
+import dev.piton.api.Squash;
 import dev.piton.api.Tip;
 import dev.piton.model.BlobRef;
 import dev.piton.model.Changeset;
@@ -139,6 +141,10 @@ final class LandPreparer {
       return new Settled(new LandResult.Conflict(conflicts));
     }
     Uploader.Staging staging = uploader.startStaging();
+    if (request.squashMessage() != null) {
+      ImportedCommit commit = squashStack(caller, stack, request.squashMessage(), staging);
+      return acceptLand(paths, stackPaths.size(), tip, List.of(commit), staging);
+    }
     Set<RepositoryPath> lowerPaths = new HashSet<>();
     List<ImportedCommit> commits = new ArrayList<>();
     OffsetDateTime time = logClient.readTime();
@@ -157,7 +163,8 @@ final class LandPreparer {
                       null,
                       header.id(),
                       Text.empty(),
-                      Map.of()),
+                      Lineage.createLandExtensions(
+                          drafts.readProposer(header.id(), objects), Lineage.findReverted(draft))),
                   rewriteCopySources(draft.files(), stack.base().id(), lowerPaths, staging)));
           draft
               .files()
@@ -165,6 +172,36 @@ final class LandPreparer {
               .forEachRemaining(file -> lowerPaths.add(file.path()));
         });
     return acceptLand(paths, stackPaths.size(), tip, commits, staging);
+  }
+
+  /** Returns the stack's net change, as a land of its top draft. */
+  private ImportedCommit squashStack(
+      Caller caller, DraftStack stack, String message, Uploader.Staging staging) {
+    TreeId baseRoot = stack.base().changeset().root();
+    Squash squash = new Squash(path -> objects.findValue(baseRoot, path));
+    stack.drafts().forEach(draft -> squash.addDraft(draft.changeset(), objects::readObject));
+    ChangesetId topId = stack.drafts().getLast().id();
+    String author = stack.getTop().description().author();
+    Change change = Change.of(stack.base().id(), author, message, squash.listEdits());
+    Map<String, String> extensions =
+        Lineage.createLandExtensions(
+            drafts.readProposer(topId, objects),
+            stack.drafts().size() == 1 ? Lineage.findReverted(stack.getTop()) : null);
+    if (stack.drafts().size() > 1) {
+      extensions.put(Lineage.SQUASHED_KEY, "true");
+    }
+    return new ImportedCommit(
+        new Description(
+            author,
+            caller.subject(),
+            logClient.readTime(),
+            Text.create(message, staging),
+            null,
+            topId,
+            Text.empty(),
+            extensions),
+        FileListWriter.writeFiles(
+            resolver.resolveFiles(change, baseRoot, baseRoot, staging), staging));
   }
 
   /**

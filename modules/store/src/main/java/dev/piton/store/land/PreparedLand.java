@@ -1,6 +1,7 @@
 package dev.piton.store.land;
 
 import dev.piton.api.ImportedCommit;
+import dev.piton.api.Lineage;
 import dev.piton.api.Tip;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
@@ -48,6 +49,10 @@ record PreparedLand(
   PreparedLand withStagedEdits(Tip tip, List<StagedEdit> edits) {
     return new PreparedLand(
         paths, directoryCount, tip, commits, objects, requiresCheckedTip, edits);
+  }
+
+  boolean isSquash() {
+    return Lineage.isSquash(commits.getFirst().description());
   }
 
   long countFiles() {

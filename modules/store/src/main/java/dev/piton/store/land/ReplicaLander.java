@@ -1,6 +1,7 @@
 package dev.piton.store.land;
 
 import dev.piton.api.Caller;
+import dev.piton.api.ClusterVersion;
 import dev.piton.api.Deadline;
 import dev.piton.api.LandRejections;
 import dev.piton.api.LandRequest;
@@ -40,6 +41,9 @@ public final class ReplicaLander implements AutoCloseable {
   }
 
   public LandResult land(Caller caller, LandRequest request) {
+    if (request instanceof LandRequest.OfDraft land && land.squashMessage() != null) {
+      logClient.requireClusterVersion(ClusterVersion.V7, "a squash");
+    }
     long weight = estimateWeight(request);
     Deadline deadline = Deadline.after(Admission.computeTimeout(weight));
     // An attempt counts from before its start, since the router may abandon it while it runs.

@@ -37,6 +37,9 @@ final class RequestDigests {
         header.writeList(change.requireUnchanged(), (path, output) -> output.writePath(path));
       }
       case LandRequest.OfDraft land -> {
+        if (land.squashMessage() != null) {
+          header.writeByte(5).writeString(land.squashMessage());
+        }
         if (!land.requireOpen().isEmpty()) {
           header
               .writeByte(4)

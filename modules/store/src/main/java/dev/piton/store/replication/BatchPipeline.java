@@ -238,11 +238,12 @@ final class BatchPipeline {
             index,
             writer -> {
               for (Step step : steps) {
-                ChangesetId draft = step.changeset().description().draft();
-                if (draft != null && advance.indexesDrafts()) {
-                  writer.setState(draft, DraftState.LANDED, step.tip().changeset());
-                } else if (draft != null) {
-                  writer.addLegacyLand(draft, step.tip().changeset());
+                for (ChangesetId draft : advance.listLandedDrafts(step.changeset(), storage)) {
+                  if (advance.indexesDrafts()) {
+                    writer.setState(draft, DraftState.LANDED, step.tip().changeset());
+                  } else {
+                    writer.addLegacyLand(draft, step.tip().changeset());
+                  }
                 }
               }
               if (advance.usesChangeRules()) {

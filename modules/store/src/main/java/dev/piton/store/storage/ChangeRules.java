@@ -191,7 +191,7 @@ public final class ChangeRules {
   }
 
   /** Returns {@code top} and the drafts below it, lowest first. */
-  private List<ChangesetId> listStackDrafts(ChangesetId top) {
+  public List<ChangesetId> listStackDrafts(ChangesetId top) {
     List<ChangesetId> drafts = new ArrayList<>();
     ChangesetId id = top;
     for (Changeset changeset = objects.readChangeset(id);

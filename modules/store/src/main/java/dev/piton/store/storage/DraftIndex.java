@@ -131,6 +131,11 @@ public final class DraftIndex {
     return drafts.stream().map(draft -> readRow(draft).change()).collect(Collectors.toSet());
   }
 
+  /** Returns the subject that started the change of the listed {@code draft}. */
+  public String readProposer(ChangesetId draft, ObjectTable objects) {
+    return objects.readChangeset(readRow(draft).change()).description().subject();
+  }
+
   public boolean isAbandoned(ChangesetId id) {
     Row row = findRow(id);
     return row != null && row.state() == DraftState.ABANDONED;

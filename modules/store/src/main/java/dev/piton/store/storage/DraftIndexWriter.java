@@ -2,6 +2,7 @@ package dev.piton.store.storage;
 
 import dev.piton.api.DraftState;
 import dev.piton.api.DraftUpdate;
+import dev.piton.api.Lineage;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Encoder;
@@ -73,6 +74,11 @@ public final class DraftIndexWriter {
     long number = draftCount++;
     List<byte[]> terms = listPathTerms(draft.files().iterateFiles(reader));
     terms.add(DraftKeys.encodeSubjectTerm(draft.description().subject()));
+    String proposer = Lineage.findProposer(draft);
+    // Only a draft of cluster version 7 can record another subject.
+    if (proposer != null && !proposer.equals(draft.description().subject())) {
+      terms.add(DraftKeys.encodeSubjectTerm(proposer));
+    }
     terms.add(DraftKeys.encodeChangeTerm(change));
     terms.forEach(
         term -> buffer.addRecord(Column.DRAFTS, DraftKeys.encodePosting(term, number), NO_VALUE));

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.ClusterVersion;
 import dev.piton.api.DraftState;
+import dev.piton.api.Lineage;
 import dev.piton.api.Tip;
 import dev.piton.consensus.CorruptLogException;
 import dev.piton.model.BlobId;
@@ -13,6 +14,7 @@ import dev.piton.model.BlobRef;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Decoder;
+import dev.piton.model.Description;
 import dev.piton.model.Digest;
 import dev.piton.model.FileList;
 import dev.piton.model.FileListId;
@@ -330,10 +332,14 @@ public final class StorageVerifier {
     DraftIndex.Row row = actual.getDrafts().readRow(event.number());
     ChangesetId landedAs = event.state() == DraftState.LANDED ? row.landedAs() : null;
     if (event.state() == DraftState.LANDED) {
-      requireEqual(
-          "landed draft",
-          landedAs == null ? null : objects.readChangeset(landedAs).description().draft(),
-          row.id());
+      Description land = landedAs == null ? null : objects.readChangeset(landedAs).description();
+      ChangesetId top = land == null ? null : land.draft();
+      boolean isSquashed =
+          land != null
+              && top != null
+              && Lineage.isSquash(land)
+              && new ChangeRules(actual).listStackDrafts(top).contains(row.id());
+      requireEqual("landed draft", isSquashed ? row.id() : top, row.id());
     }
     writer.setNextEventId(event.id());
     if (event.state() == DraftState.OPEN) {

@@ -110,7 +110,8 @@ class ReadCommandsTest {
   @Test
   void blameAnnotatesEachLine() {
     assertThat(runText("blame", "src/a.txt").replaceAll("\\d{4}-\\d\\d-\\d\\d", "DATE"))
-        .isEqualTo("1 DATE Test 1) one\n2 DATE Test 2) Two\n2 DATE Test 3) three\n");
+        .isEqualTo(
+            "1 DATE [admin] Test 1) one\n2 DATE [admin] Test 2) Two\n2 DATE [admin] Test 3) three\n");
     assertThat(runText("blame", "src/empty")).isEmpty();
     assertThat(runJson("blame", "src/a.txt").at("/ranges/1/changeset").asString())
         .isEqualTo(second);

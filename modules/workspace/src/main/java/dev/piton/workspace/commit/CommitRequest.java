@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param message null only to land a draft with no further changes
  * @param isResolved confirms that the unresolved paths were reviewed
  * @param paths only the local changes at or below these are committed; empty for all
+ * @param isSquash whether a land combines the stack into one changeset with {@code message}
  */
 public record CommitRequest(
     Caller caller,
@@ -27,12 +28,23 @@ public record CommitRequest(
     @Nullable String message,
     List<RepositoryPath> requireUnchanged,
     boolean isResolved,
-    List<RepositoryPath> paths) {
+    List<RepositoryPath> paths,
+    boolean isSquash) {
   private static final Pattern JWT =
       Pattern.compile("[^.]+\\.((?:[\\w-]{4})*+(?:[\\w-]{2,3})?)\\.[^.]+");
 
   public CommitRequest {
     paths = paths.isEmpty() ? List.of(RepositoryPath.ROOT) : List.copyOf(paths);
+  }
+
+  public CommitRequest(
+      Caller caller,
+      String author,
+      @Nullable String message,
+      List<RepositoryPath> requireUnchanged,
+      boolean isResolved,
+      List<RepositoryPath> paths) {
+    this(caller, author, message, requireUnchanged, isResolved, paths, false);
   }
 
   /** Commits every local change. */
@@ -45,6 +57,11 @@ public record CommitRequest(
     this(caller, author, message, requireUnchanged, isResolved, List.of());
   }
 
+  public CommitRequest withSquash(boolean newIsSquash) {
+    return new CommitRequest(
+        caller, author, message, requireUnchanged, isResolved, paths, newIsSquash);
+  }
+
   /** Equal for a command and its rerun. */
   String computeCommandDigest() {
     Encoder encoder =
@@ -52,6 +69,9 @@ public record CommitRequest(
     for (List<RepositoryPath> list : List.of(paths, requireUnchanged)) {
       encoder.writeList(
           list.stream().sorted().distinct().toList(), (path, output) -> output.writePath(path));
+    }
+    if (isSquash) {
+      encoder.writeBoolean(true);
     }
     return Digest.compute(encoder.toByteArray()).toString();
   }

@@ -8,6 +8,7 @@ import dev.piton.api.DraftService;
 import dev.piton.api.DraftStatus;
 import dev.piton.api.DraftUpdate;
 import dev.piton.api.FileEdit;
+import dev.piton.api.Lineage;
 import dev.piton.api.Repository;
 import dev.piton.api.Revision;
 import dev.piton.api.StoredDraftKeys;
@@ -155,7 +156,11 @@ public final class Drafts {
             "draft=%s of this command has already landed as %s; run piton rebase, then commit any remaining edits"
                 .formatted(first.draft(), status.landings().getLast().changeset()));
       }
-      ChangesetId replacement = drafts.stageDraft(caller.ensureDraftKey(), change);
+      ChangesetId replacement =
+          drafts.stageDraft(
+              caller.ensureDraftKey(),
+              change.withLineage(
+                  Lineage.ofRewrite(repository, Lineage.Kind.AMENDMENT, first.draft())));
       if (open != null) {
         attempts.recordReplacement(open);
       }

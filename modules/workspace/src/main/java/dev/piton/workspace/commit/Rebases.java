@@ -5,6 +5,7 @@ import dev.piton.api.DraftStatus;
 import dev.piton.api.FileEdit;
 import dev.piton.api.Repository;
 import dev.piton.api.Revision;
+import dev.piton.api.query.AuthorRights;
 import dev.piton.api.query.ConflictException;
 import dev.piton.api.query.Queries;
 import dev.piton.model.BlobId;
@@ -47,7 +48,11 @@ import java.util.stream.Stream;
  * the rebase whose resolutions are the versions with conflict markers. Resolving them repeats the
  * rebase with the files on disk, so no marker is left in any draft of the result.
  */
-public record Rebases(Workspace workspace, Queries queries, Caller caller) {
+public record Rebases(Workspace workspace, Queries queries, Caller caller, AuthorRights rights) {
+  public Rebases(Workspace workspace, Queries queries, Caller caller) {
+    this(workspace, queries, caller, AuthorRights.DEFAULT);
+  }
+
   /** Moves the workspace's drafts, if it has any, and its local changes onto {@code onto}. */
   public UpdateResult rebaseStack(Revision onto, boolean keepsConflicts) {
     Base base = workspace.getState().base();
@@ -363,9 +368,9 @@ public record Rebases(Workspace workspace, Queries queries, Caller caller) {
                 Snapshot.readSnapshot(repository, onto),
                 resolutions,
                 requiredPaths,
-                true);
+                rights);
       }
-      return queries.rebaseDraft(caller, draft, new Revision.Id(onto), resolutions);
+      return queries.rebaseDraft(caller, draft, new Revision.Id(onto), resolutions, rights);
     } catch (PitonException e) {
       if (DraftRewriter.isEmptyRebase(e)) {
         return onto;

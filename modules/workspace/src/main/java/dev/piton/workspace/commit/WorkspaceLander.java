@@ -132,12 +132,15 @@ public final class WorkspaceLander {
    * Returns the request for {@code draft}. Its key makes any repetition by one subject harmless.
    */
   public static LandRequest createDraftRequest(ChangesetId draft) {
-    return createDraftRequest(draft, List.of(), List.of());
+    return createDraftRequest(draft, List.of(), List.of(), null);
   }
 
-  /** A key names one request, so it covers {@code requireUnchanged} and {@code requireOpen}. */
+  /** A key names one request, so it covers every other argument. */
   public static LandRequest createDraftRequest(
-      ChangesetId draft, List<RepositoryPath> requireUnchanged, List<ChangesetId> requireOpen) {
+      ChangesetId draft,
+      List<RepositoryPath> requireUnchanged,
+      List<ChangesetId> requireOpen,
+      @Nullable String squashMessage) {
     Encoder conditions =
         new Encoder()
             .writeList(
@@ -148,12 +151,22 @@ public final class WorkspaceLander {
         .sorted()
         .distinct()
         .forEach(conditions::writeString);
-    boolean hasConditions = !requireUnchanged.isEmpty() || !requireOpen.isEmpty();
+    if (squashMessage != null) {
+      conditions.writeByte(0).writeString(squashMessage);
+    }
+    boolean hasConditions =
+        !requireUnchanged.isEmpty() || !requireOpen.isEmpty() || squashMessage != null;
     return new LandRequest.OfDraft(
         "draft-" + draft + (hasConditions ? "-" + Digest.compute(conditions.toByteArray()) : ""),
         draft,
         requireUnchanged,
-        requireOpen);
+        requireOpen,
+        squashMessage);
+  }
+
+  private LandRequest createStackRequest(ChangesetId draft) {
+    return createDraftRequest(
+        draft, List.of(), List.of(), request.isSquash() ? request.message() : null);
   }
 
   /** Returns {@code request} with the user's {@code key}, if there is one. */
@@ -162,7 +175,8 @@ public final class WorkspaceLander {
       case LandRequest.OfChange land when key != null ->
           new LandRequest.OfChange(key, land.change());
       case LandRequest.OfDraft land when key != null ->
-          new LandRequest.OfDraft(key, land.draft(), land.requireUnchanged(), land.requireOpen());
+          new LandRequest.OfDraft(
+              key, land.draft(), land.requireUnchanged(), land.requireOpen(), land.squashMessage());
       default -> request;
     };
   }
@@ -313,7 +327,7 @@ public final class WorkspaceLander {
       LandOutcome outcome =
           sendNew(
               base.isDraft()
-                  ? createDraftRequest(Drafts.commitStatus(workspace, status, request))
+                  ? createStackRequest(Drafts.commitStatus(workspace, status, request))
                   : new LandRequest.OfChange(
                       UUID.randomUUID().toString(),
                       ChangeBuilder.buildChange(workspace, status, request)),
@@ -331,7 +345,7 @@ public final class WorkspaceLander {
             Drafts.listAbsentPaths(workspace, request, base.changeset()), status.scan());
       }
       checkRequireUnchanged(base.changeset());
-      return sendNew(createDraftRequest(base.changeset()), message);
+      return sendNew(createStackRequest(base.changeset()), message);
     }
     if (key == null && base.sequence() != null && isRerunOf(workspace.getState().landedMessage())) {
       return new LandOutcome(confirmLanded(base.changeset(), base.sequence()), null);

@@ -10,6 +10,7 @@ import dev.piton.model.Decoder;
 import dev.piton.model.Encoder;
 import dev.piton.model.FileMode;
 import dev.piton.model.RepositoryPath;
+import java.util.List;
 
 /**
  * A land that a workspace sent. It is durable before it is sent, so that a later command can send
@@ -20,6 +21,10 @@ import dev.piton.model.RepositoryPath;
  *     are unknown
  */
 public record LandRecord(LandRequest request, String message, String command, String claims) {
+  private static final int STACK = 0;
+  private static final int CHANGE = 1;
+  private static final int SQUASHED_STACK = 2;
+
   public LandRecord(LandRequest request, String message) {
     this(request, message, message, "");
   }
@@ -32,10 +37,12 @@ public record LandRecord(LandRequest request, String message, String command, St
     encoder.writeString(message).writeString(request.idempotencyKey());
     switch (request) {
       case LandRequest.OfDraft draft ->
-          encoder.writeBoolean(false).writeDigest(draft.draft().digest());
+          encoder
+              .writeByte(draft.squashMessage() == null ? STACK : SQUASHED_STACK)
+              .writeDigest(draft.draft().digest());
       case LandRequest.OfChange(String _, Change change) ->
           encoder
-              .writeBoolean(true)
+              .writeByte(CHANGE)
               .writeDigest(change.base().digest())
               .writeString(change.author())
               .writeList(change.files(), LandRecord::writeEdit)
@@ -55,8 +62,10 @@ public record LandRecord(LandRequest request, String message, String command, St
   static LandRecord readVersion1(Decoder decoder) {
     String message = decoder.readString();
     String key = decoder.readString();
+    int type = decoder.readByte();
+    Decoder.check(type <= SQUASHED_STACK, "a land record has an unknown type");
     return new LandRecord(
-        decoder.readBoolean()
+        type == CHANGE
             ? new LandRequest.OfChange(
                 key,
                 new Change(
@@ -65,7 +74,12 @@ public record LandRecord(LandRequest request, String message, String command, St
                     message,
                     decoder.readList(LandRecord::readEdit),
                     decoder.readList(Decoder::readPath)))
-            : new LandRequest.OfDraft(key, decoder.readChangesetId()),
+            : new LandRequest.OfDraft(
+                key,
+                decoder.readChangesetId(),
+                List.of(),
+                List.of(),
+                type == SQUASHED_STACK ? message : null),
         message);
   }
 

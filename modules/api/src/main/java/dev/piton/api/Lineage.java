@@ -1,0 +1,156 @@
+package dev.piton.api;
+
+import dev.piton.model.Changeset;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.Decoder;
+import dev.piton.model.Description;
+import dev.piton.model.Encoder;
+import dev.piton.model.PitonException;
+import dev.piton.model.Text;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a draft came about. The leader records it in the description's extensions, which no field of
+ * the HTTP API can set. docs/formats.md specifies the keys.
+ *
+ * @param predecessor the draft that this one rewrites; null only for {@link Kind#ORIGINAL}
+ * @param reverts the changeset that this draft undoes
+ */
+public record Lineage(Kind kind, @Nullable ChangesetId predecessor, @Nullable ChangesetId reverts) {
+  /** The first draft of a change that is no revert. */
+  public static final Lineage ORIGINAL = new Lineage(Kind.ORIGINAL, null, null);
+
+  /** Present on a changeset that landed several drafts at once. */
+  public static final String SQUASHED_KEY = "squashed";
+
+  private static final String PROPOSER_KEY = "proposer";
+  private static final String PREDECESSOR_KEY = "predecessor";
+  private static final String REWRITE_KEY = "rewrite";
+  private static final String REVERTS_KEY = "reverts";
+
+  /** The whole message of a revert before release 0.7.0, which recorded nothing else. */
+  private static final Pattern LEGACY_REVERT_MESSAGE =
+      Pattern.compile("Revert \"[^\n]*\"\n\nThis reverts changeset ([0-9a-f]{64})\\.\n");
+
+  /** The relation of a draft to its predecessor. The order is part of the protocol. */
+  public enum Kind {
+    ORIGINAL,
+    /** The same edits on another parent, merged without a conflict. */
+    REBASE,
+    /** A rebase with resolved conflicts. */
+    RESOLUTION,
+    /** Other edits, or another message. */
+    AMENDMENT;
+
+    private static final List<Kind> KINDS = List.of(values());
+
+    String getWireName() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  public Lineage {
+    if ((kind == Kind.ORIGINAL) != (predecessor == null)) {
+      throw PitonException.invalidRequest(
+          "rewrite=" + kind.getWireName() + " does not fit predecessor=" + predecessor);
+    }
+  }
+
+  public static Lineage ofRevert(ChangesetId reverted) {
+    return new Lineage(Kind.ORIGINAL, null, reverted);
+  }
+
+  /** Returns the lineage of a rewrite of {@code predecessor}, which reverts what that does. */
+  public static Lineage ofRewrite(Repository repository, Kind kind, ChangesetId predecessor) {
+    return new Lineage(kind, predecessor, findReverted(repository.readChangeset(predecessor)));
+  }
+
+  /** Returns the extensions of a draft of a change that {@code proposer} started. */
+  public Map<String, String> toExtensions(String proposer) {
+    Map<String, String> extensions = createLandExtensions(proposer, reverts);
+    if (predecessor != null) {
+      extensions.put(PREDECESSOR_KEY, predecessor.toString());
+      extensions.put(REWRITE_KEY, kind.getWireName());
+    }
+    return extensions;
+  }
+
+  /** Returns the extensions of a changeset that is landed from a draft. */
+  public static Map<String, String> createLandExtensions(
+      String proposer, @Nullable ChangesetId reverts) {
+    Map<String, String> extensions = new HashMap<>(Map.of(PROPOSER_KEY, proposer));
+    if (reverts != null) {
+      extensions.put(REVERTS_KEY, reverts.toString());
+    }
+    return extensions;
+  }
+
+  /** Returns whether a release before 0.7.0 made this draft, or landed this changeset from one. */
+  public static boolean isUnrecorded(Changeset changeset) {
+    return findProposer(changeset) == null;
+  }
+
+  /** Returns the subject that started the change, or null if only the draft index has it. */
+  public static @Nullable String findProposer(Changeset changeset) {
+    Description description = changeset.description();
+    return changeset.isDraft() || description.draft() != null
+        ? description.extensions().get(PROPOSER_KEY)
+        : description.subject();
+  }
+
+  /** Returns the predecessor of {@code draft} if it is a {@link Kind#REBASE}, or null. */
+  public static @Nullable ChangesetId findRebaseSource(Changeset draft) {
+    Map<String, String> extensions = draft.description().extensions();
+    return Kind.REBASE.getWireName().equals(extensions.get(REWRITE_KEY))
+        ? findPredecessor(draft)
+        : null;
+  }
+
+  /** Returns whether the drafts below {@link Description#draft} also landed as this changeset. */
+  public static boolean isSquash(Description description) {
+    return description.draft() != null && description.extensions().containsKey(SQUASHED_KEY);
+  }
+
+  public static @Nullable ChangesetId findPredecessor(Changeset draft) {
+    return parseId(draft.description().extensions().get(PREDECESSOR_KEY));
+  }
+
+  /** Returns the changeset that {@code changeset} reverts, or null. */
+  public static @Nullable ChangesetId findReverted(Changeset changeset) {
+    Description description = changeset.description();
+    if (!isUnrecorded(changeset)) {
+      return parseId(description.extensions().get(REVERTS_KEY));
+    }
+    if (!(description.message() instanceof Text.Inline message)) {
+      return null;
+    }
+    Matcher matcher = LEGACY_REVERT_MESSAGE.matcher(message.value());
+    return matcher.matches() ? ChangesetId.parse(matcher.group(1)) : null;
+  }
+
+  private static @Nullable ChangesetId parseId(@Nullable String text) {
+    return text == null ? null : ChangesetId.parse(text);
+  }
+
+  public void writeTo(Encoder encoder) {
+    encoder
+        .writeByte(Kind.KINDS.indexOf(kind))
+        .writeOptional(predecessor, (id, output) -> output.writeDigest(id.digest()))
+        .writeOptional(reverts, (id, output) -> output.writeDigest(id.digest()));
+  }
+
+  public static Lineage readFrom(Decoder decoder) {
+    int code = decoder.readByte();
+    Decoder.check(code < Kind.KINDS.size(), "a lineage has an unknown kind");
+    return new Lineage(
+        Kind.KINDS.get(code),
+        decoder.readOptional(Decoder::readChangesetId),
+        decoder.readOptional(Decoder::readChangesetId));
+  }
+}

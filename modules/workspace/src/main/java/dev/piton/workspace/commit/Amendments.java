@@ -1,0 +1,169 @@
+package dev.piton.workspace.commit;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.piton.api.Blobs;
+import dev.piton.api.Caller;
+import dev.piton.api.Change;
+import dev.piton.api.DraftService;
+import dev.piton.api.DraftStatus;
+import dev.piton.api.DraftUpdate;
+import dev.piton.api.FileEdit;
+import dev.piton.api.Lineage;
+import dev.piton.api.Repository;
+import dev.piton.api.Revision;
+import dev.piton.api.Squash;
+import dev.piton.model.Changeset;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.Description;
+import dev.piton.model.ErrorCode;
+import dev.piton.model.PathSelection;
+import dev.piton.model.PitonException;
+import dev.piton.model.RepositoryPath;
+import dev.piton.model.Text;
+import dev.piton.query.merge.PathValues;
+import dev.piton.query.read.DraftStack;
+import dev.piton.workspace.Workspace;
+import dev.piton.workspace.scan.WorkspaceStatus;
+import dev.piton.workspace.state.Base;
+import dev.piton.workspace.state.WorkspaceException;
+import dev.piton.workspace.update.UpdateRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** Replaces a workspace's top draft by one of the same change. */
+public final class Amendments {
+  private Amendments() {}
+
+  /**
+   * Returns the draft that has the top draft's edits and the local ones, and moves the workspace to
+   * it. It keeps the message if {@code request} has none.
+   *
+   * @param keepsAuthor whether the draft's author takes precedence over that of {@code request}
+   */
+  public static ChangesetId amendDraft(
+      Workspace workspace, CommitRequest request, boolean keepsAuthor) {
+    workspace.checkNoPendingLand();
+    workspace.checkNoPendingRebase();
+    Base base = workspace.getState().base();
+    if (!base.isDraft()) {
+      throw new WorkspaceException(
+          "the workspace is at changeset="
+              + base.changeset()
+              + ", which has landed; --amend needs a draft");
+    }
+    WorkspaceStatus status = workspace.getStatusOf(request.paths());
+    workspace.checkPathsExist(request.paths(), status.scan());
+    ChangeBuilder.checkNames(status.scan());
+    ConflictReview.checkResolved(workspace, status, request);
+    if (request.message() != null) {
+      ChangeBuilder.checkMessage(request);
+    }
+    Repository repository = workspace.getRepository();
+    Changeset draft = repository.readChangeset(base.changeset());
+    Description old = draft.description();
+    List<FileEdit> localEdits =
+        ChangeBuilder.buildEdits(workspace, status, request.caller(), status.scan().changes());
+    List<RepositoryPath> requiredPaths = new ArrayList<>(request.requireUnchanged());
+    requiredPaths.addAll(Text.parsePaths(Blobs.readText(repository, old.requireUnchanged())));
+    Change change =
+        new Change(
+            requireNonNull(draft.parent()),
+            keepsAuthor ? old.author() : request.author(),
+            requireNonNullElse(request.message(), Blobs.readText(repository, old.message())),
+            combineEdits(repository, draft, localEdits),
+            requiredPaths,
+            Lineage.ofRewrite(repository, Lineage.Kind.AMENDMENT, base.changeset()));
+    ChangesetId amended = publishAmendment(repository, request.caller(), base.changeset(), change);
+    PathSelection selection = PathSelection.of(request.paths());
+    workspace.moveBase(
+        new UpdateRequest(new Revision.Id(amended), List.of(), true, selection::contains),
+        state -> state.withoutUnresolvedPaths(selection::contains));
+    return amended;
+  }
+
+  private static List<FileEdit> combineEdits(
+      Repository repository, Changeset draft, List<FileEdit> localEdits) {
+    PathValues parent =
+        new PathValues(repository, repository.readChangeset(requireNonNull(draft.parent())).root());
+    List<RepositoryPath> paths = new ArrayList<>();
+    draft
+        .files()
+        .iterateFiles(repository::readObject)
+        .forEachRemaining(file -> paths.add(file.path()));
+    localEdits.forEach(edit -> paths.add(edit.path()));
+    parent.loadPaths(paths);
+    // A listed file counts under the conflict rule, so one that the amendment restores is omitted.
+    List<FileEdit> edits =
+        new Squash(parent::getFile)
+            .addDraft(draft, repository::readObject).addEdits(localEdits).listEdits().stream()
+                .filter(edit ->
+                    !EarlierLands.normalizeEdit(edit)
+                        .equals(FileEdit.of(edit.path(), parent.getFile(edit.path()), null)))
+                .toList();
+    if (edits.isEmpty()) {
+      throw new WorkspaceException(
+          "the amended draft would change nothing; to withdraw the draft, run piton abandon");
+    }
+    return edits;
+  }
+
+  /** A rerun finds the draft of its first run open, and returns that. */
+  private static ChangesetId publishAmendment(
+      Repository repository, Caller caller, ChangesetId draft, Change change) {
+    DraftService drafts = repository.getDrafts();
+    while (true) {
+      ChangesetId staged =
+          KeyedDrafts.hasKey(caller)
+              ? KeyedDrafts.createDraft(
+                  () -> drafts.stageDraft(caller, change),
+                  id -> drafts.readStatuses(List.of(id)).isEmpty())
+              : drafts.stageDraft(caller.ensureDraftKey(), change);
+      DraftStatus status = drafts.readStatuses(List.of(draft)).getFirst();
+      ChangesetId open = status.openDraft();
+      if (open != null && hasSameContent(repository, open, staged)) {
+        return open;
+      }
+      checkAmendable(repository, status);
+      if (drafts.tryPublishDrafts(caller, DraftUpdate.Publish.ofReplacement(status, staged))) {
+        return staged;
+      }
+    }
+  }
+
+  private static boolean hasSameContent(
+      Repository repository, ChangesetId id, ChangesetId otherId) {
+    Changeset draft = repository.readChangeset(id);
+    Changeset other = repository.readChangeset(otherId);
+    return Objects.equals(draft.parent(), other.parent())
+        && draft.root().equals(other.root())
+        && draft.description().author().equals(other.description().author())
+        && draft.description().message().equals(other.description().message())
+        && draft.description().requireUnchanged().equals(other.description().requireUnchanged());
+  }
+
+  /** An amendment may replace a queue's rebases of the draft, but no edits that it has not seen. */
+  private static void checkAmendable(Repository repository, DraftStatus status) {
+    long baseSequence = DraftStack.readStack(repository, status.draft()).getBaseSequence();
+    if (!status.landings().isEmpty() && status.landings().getLast().sequence() > baseSequence) {
+      throw new WorkspaceException(
+          "draft=%s has already landed as %s; run piton rebase, then commit without --amend"
+              .formatted(status.draft(), status.landings().getLast().changeset()));
+    }
+    ChangesetId open = status.openDraft();
+    if (open != null
+        && !findVersion(repository, open).equals(findVersion(repository, status.draft()))) {
+      throw new PitonException(
+          ErrorCode.CONFLICT,
+          "draft=%s was superseded by draft=%s, which has other content; run piton update --merge --rev %2$s, then amend that"
+              .formatted(status.draft(), open));
+    }
+  }
+
+  private static ChangesetId findVersion(Repository repository, ChangesetId draft) {
+    ChangesetId source = Lineage.findRebaseSource(repository.readChangeset(draft));
+    return source == null ? draft : findVersion(repository, source);
+  }
+}
