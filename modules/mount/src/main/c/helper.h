@@ -1,0 +1,67 @@
+/*
+ * piton-mount-helper: what a host cache cannot do for mounts, because it has no privilege and does
+ * not outlive its own restart. See docs/mounts.md. HelperConnection.java is the other side of its socket.
+ */
+#ifndef PITON_MOUNT_HELPER_H
+#define PITON_MOUNT_HELPER_H
+
+#include <stdbool.h>
+#include <stddef.h>
+#include <stdint.h>
+#include <sys/socket.h>
+
+enum { PROTOCOL_VERSION = 1, MAX_LAYER_COUNT = 2, LAYER_NAME_BYTES = 160, MAX_STATE_BYTES = 1024 };
+
+enum request_type { REQUEST_SERVE = 1, REQUEST_MOUNT, REQUEST_UNMOUNT };
+
+/* The first message of a connection. A mount or an unmount carries the job's connection to the host. */
+struct request {
+  uint32_t version;
+  uint32_t type;
+  uint32_t state_size;
+  /* Names in the root of the shared mount, from the top layer down. An unused one is empty. */
+  char layers[MAX_LAYER_COUNT][LAYER_NAME_BYTES];
+  /* The content of .piton/state. */
+  char state[MAX_STATE_BYTES];
+};
+
+/* A reply is one of these bytes, and then a message for the job's user. */
+enum reply_code { REPLY_SUCCESS, REPLY_REFUSED, REPLY_UNSUPPORTED };
+
+/* The job, as the kernel reports the peer of its connection. The host cannot choose it. */
+struct job {
+  struct ucred credentials;
+  int process;
+  /* Maps root to the job's ids; -1 if those are root's. */
+  int user_namespace;
+};
+
+/* main.c */
+extern int shared_mount, unmount_events, proc_directory;
+void send_reply(int connection, enum reply_code code, const char *message);
+
+/* device.c: the FUSE connection, which the host serves. */
+int create_shared_mount(int device);
+void resend_requests(int device);
+_Noreturn void fail_requests(int device);
+
+/* idmap.c: returns a descriptor that stays open until the next call, or -1. */
+int get_user_namespace(uid_t user_id, gid_t group_id);
+
+/* overlay.c: each runs in a process of its own, replies, and exits. */
+_Noreturn void mount_overlay(int connection, const struct request *request, const struct job *job);
+_Noreturn void unmount_overlay(int connection, const struct job *job);
+
+/* storage.c: the directories of the jobs, below the working directory. */
+enum { JOB_PATH_BYTES = 64 };
+bool prepare_storage(void);
+void format_job_path(char path[static JOB_PATH_BYTES], int watch);
+void format_new_job_path(char path[static JOB_PATH_BYTES], pid_t worker);
+int count_jobs(void);
+bool is_empty_directory(int directory);
+void discard_job(const char *path);
+void save_jobs(void);
+void expire_saved_jobs(void);
+void empty_trash(void);
+
+#endif

@@ -1,0 +1,179 @@
+/*
+ * Mounts and unmounts a job's overlay. The job names its directory by a descriptor, and every check
+ * and the mount use that descriptor, so no symlink or rename can redirect them.
+ */
+#define _GNU_SOURCE
+#include "helper.h"
+
+#include <errno.h>
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <poll.h>
+#include <sched.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/inotify.h>
+#include <sys/mount.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <sys/syscall.h>
+#include <sys/vfs.h>
+#include <unistd.h>
+
+/* As in launcher/mount.c. O_APPEND, which a directory has no other use for, is the job's consent. */
+enum { OFFERED_DESCRIPTOR = 200 };
+
+enum { MAX_JOB_COUNT = 4096, ZFS_MAGIC = 0x2fc12fc1, JOB_EXIT_TIMEOUT_MILLISECONDS = 1000 };
+
+static int reply_connection;
+
+static _Noreturn void exit_with_reply(enum reply_code code, const char *message) {
+  send_reply(reply_connection, code, message);
+  _exit(code);
+}
+
+static void check_request(bool is_allowed, const char *message) {
+  if (!is_allowed) exit_with_reply(REPLY_REFUSED, message);
+}
+
+static int check_call(int result, const char *action) {
+  if (result >= 0) return result;
+  char message[256];
+  snprintf(message, sizeof message, "the mount helper cannot %s: %m", action);
+  exit_with_reply(REPLY_UNSUPPORTED, message);
+}
+
+static int take_directory(const struct job *job, struct stat *status) {
+  int directory = check_call((int)syscall(SYS_pidfd_getfd, job->process, OFFERED_DESCRIPTOR, 0), "get the job's directory");
+  check_request((fcntl(directory, F_GETFL) & O_APPEND) && fstat(directory, status) == 0 && S_ISDIR(status->st_mode),
+                "was not offered by the job");
+  check_request(status->st_uid == job->credentials.uid || job->credentials.uid == 0, "belongs to another user");
+  return directory;
+}
+
+/* A job also owns directories in /proc and in its control group, which privileged programs read. */
+static bool holds_ordinary_files(const struct statfs *file_system) {
+  static const uint32_t TYPES[] = {EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC, F2FS_SUPER_MAGIC,      ZFS_MAGIC,
+                                   TMPFS_MAGIC,      RAMFS_MAGIC,     NFS_SUPER_MAGIC,   OVERLAYFS_SUPER_MAGIC, FUSE_SUPER_MAGIC};
+  for (size_t index = 0; index < sizeof TYPES / sizeof *TYPES; index++) {
+    if ((uint32_t)file_system->f_type == TYPES[index]) return true;
+  }
+  return false;
+}
+
+static int create_directory(int parent, const char *name, mode_t mode, const struct ucred *owner) {
+  check_call(mkdirat(parent, name, mode), "create a directory");
+  int directory = check_call(openat(parent, name, O_RDONLY | O_DIRECTORY | O_CLOEXEC), "open a directory");
+  if (owner != NULL) check_call(fchown(directory, owner->uid, owner->gid), "give a directory to the job");
+  return directory;
+}
+
+static void write_file(int parent, const char *name, const char *bytes, size_t size, const struct ucred *owner) {
+  int file = check_call(openat(parent, name, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644), "create a file");
+  errno = ENOSPC;
+  check_call(write(file, bytes, size) == (ssize_t)size ? fchown(file, owner->uid, owner->gid) : -1, "write a file");
+  close(file);
+}
+
+static void set_mount_attributes(int mount, struct mount_attr attributes, const char *action) {
+  check_call(mount_setattr(mount, "", AT_EMPTY_PATH, &attributes, sizeof attributes), action);
+}
+
+static int open_layer(const char *name, const struct job *job) {
+  check_request(strnlen(name, LAYER_NAME_BYTES) < LAYER_NAME_BYTES && name[strspn(name, "0123456789abcdef-")] == '\0',
+                "has a malformed layer name");
+  int layer = check_call(open_tree(shared_mount, name, OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC | AT_SYMLINK_NOFOLLOW),
+                         "open a layer, which needs Linux 6.15");
+  if (job->user_namespace >= 0) {
+    set_mount_attributes(layer, (struct mount_attr){.attr_set = MOUNT_ATTR_IDMAP, .userns_fd = (uint64_t)job->user_namespace},
+                         "map the ids of a layer");
+  }
+  return layer;
+}
+
+static int create_overlay(const struct request *request, const struct job *job, int upper, int work, unsigned attributes) {
+  static const char *const OPTIONS[][2] = {{"source", "piton"}, {"redirect_dir", "on"}, {"xino", "on"},
+                                           {"index", "off"},    {"metacopy", "off"},    {"nfs_export", "off"}};
+  int context = check_call(fsopen("overlay", FSOPEN_CLOEXEC), "use overlayfs");
+  for (size_t index = 0; index < sizeof OPTIONS / sizeof *OPTIONS; index++) {
+    check_call(fsconfig(context, FSCONFIG_SET_STRING, OPTIONS[index][0], OPTIONS[index][1], 0), "set an option of overlayfs");
+  }
+  /* Otherwise each copy-up syncs its file, and each unmount the whole file system. */
+  check_call(fsconfig(context, FSCONFIG_SET_FLAG, "volatile", NULL, 0), "set an option of overlayfs");
+  for (int index = 0; index < MAX_LAYER_COUNT && request->layers[index][0] != '\0'; index++) {
+    check_call(fsconfig(context, FSCONFIG_SET_FD, "lowerdir+", NULL, open_layer(request->layers[index], job)), "add a layer");
+  }
+  check_call(fsconfig(context, FSCONFIG_SET_FD, "upperdir", NULL, upper), "keep an overlay's files on its file system");
+  check_call(fsconfig(context, FSCONFIG_SET_FD, "workdir", NULL, work), "keep an overlay's files on its file system");
+  check_call(fsconfig(context, FSCONFIG_CMD_CREATE, NULL, NULL, 0), "create the overlay");
+  return check_call(fsmount(context, FSMOUNT_CLOEXEC, attributes), "mount the overlay");
+}
+
+/* A volatile overlay ignores fsync. Through this read-only view of the real .piton, a command can sync its records. */
+static void attach_sync_view(int overlay, int metadata) {
+  int view = check_call(open_tree(metadata, "", OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC | AT_EMPTY_PATH), "open .piton");
+  set_mount_attributes(view, (struct mount_attr){.attr_set = MOUNT_ATTR_RDONLY | MOUNT_ATTR_NOSUID | MOUNT_ATTR_NODEV},
+                       "restrict the view of .piton");
+  check_call(move_mount(view, "", overlay, ".piton/mount", MOVE_MOUNT_F_EMPTY_PATH), "attach the view of .piton");
+}
+
+/*
+ * Returns the watch of a directory's inode, which is the same for every call. A watch keeps no mount
+ * alive, and reports IN_UNMOUNT once the last one is gone. Leaves the working directory there.
+ */
+static int watch_directory(int directory) {
+  check_call(fchdir(directory), "enter the overlay");
+  return check_call(inotify_add_watch(unmount_events, ".", IN_UNMOUNT), "watch the overlay");
+}
+
+static void enter_namespace(const struct job *job) { check_call(setns(job->process, CLONE_NEWNS), "enter the job's mount namespace"); }
+
+void mount_overlay(int connection, const struct request *request, const struct job *job) {
+  reply_connection = connection;
+  struct stat status;
+  struct statfs file_system;
+  int directory = take_directory(job, &status);
+  check_call(fstatfs(directory, &file_system), "read the directory's file system");
+  check_request(holds_ordinary_files(&file_system), "is on a type of file system that takes no mount");
+  check_request(!(file_system.f_flags & ST_RDONLY), "is on a read-only file system");
+  check_request(is_empty_directory(directory), "is not empty");
+  check_request(request->state_size <= MAX_STATE_BYTES, "has a malformed state");
+  if (count_jobs() >= MAX_JOB_COUNT) exit_with_reply(REPLY_UNSUPPORTED, "the host has its limit of 4096 mounts");
+
+  char new_path[JOB_PATH_BYTES], path[JOB_PATH_BYTES];
+  format_new_job_path(new_path, getpid());
+  int storage = check_call(open(".", O_PATH | O_CLOEXEC), "open its directory");
+  int job_directory = create_directory(storage, new_path, 0700, NULL);
+  int upper = create_directory(job_directory, "upper", status.st_mode & 0777, &job->credentials);
+  int metadata = create_directory(upper, ".piton", 0755, &job->credentials);
+  check_call(mkdirat(metadata, "mount", 0755), "create a directory");
+  write_file(metadata, "state", request->state, request->state_size, &job->credentials);
+  unsigned attributes = MOUNT_ATTR_NOSUID | MOUNT_ATTR_NODEV | (file_system.f_flags & ST_NOEXEC ? MOUNT_ATTR_NOEXEC : 0);
+  int overlay = create_overlay(request, job, upper, create_directory(job_directory, "work", 0700, NULL), attributes);
+  attach_sync_view(overlay, metadata);
+  format_job_path(path, watch_directory(overlay));
+  check_call(renameat(storage, new_path, storage, path), "name the job's directory");
+  enter_namespace(job);
+  check_call(move_mount(overlay, "", directory, "", MOVE_MOUNT_F_EMPTY_PATH | MOVE_MOUNT_T_EMPTY_PATH), "attach the overlay");
+  exit_with_reply(REPLY_SUCCESS, "");
+}
+
+void unmount_overlay(int connection, const struct job *job) {
+  reply_connection = connection;
+  struct stat status;
+  char path[JOB_PATH_BYTES];
+  int directory = take_directory(job, &status);
+  int storage = check_call(open(".", O_PATH | O_CLOEXEC), "open its directory");
+  int watch = watch_directory(directory);
+  format_job_path(path, watch);
+  bool is_known = faccessat(storage, path, F_OK, 0) == 0;
+  if (!is_known) inotify_rm_watch(unmount_events, watch);
+  check_request(is_known, "is not a mount of this host's helper");
+  enter_namespace(job);
+  check_call(fchdir(directory), "enter the overlay");
+  check_call(umount2(".", MNT_DETACH), "detach the overlay");
+  send_reply(connection, REPLY_SUCCESS, "");
+  /* The last reference pays for freeing the overlay's inodes, which the job need not wait for. */
+  poll(&(struct pollfd){.fd = job->process, .events = POLLIN}, 1, JOB_EXIT_TIMEOUT_MILLISECONDS);
+  _exit(REPLY_SUCCESS);
+}

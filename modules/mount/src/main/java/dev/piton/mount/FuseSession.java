@@ -1,0 +1,185 @@
+package dev.piton.mount;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.piton.api.Deadline;
+import dev.piton.api.RequestContext;
+import dev.piton.model.PitonException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Serves one FUSE connection until the kernel ends it. A few platform threads read the device and
+ * answer from the cache. A request that would wait for the upstream moves to a virtual thread, so
+ * that an outage delays no hit. Thread-safe.
+ */
+final class FuseSession {
+  private static final Logger LOG = LoggerFactory.getLogger(FuseSession.class);
+
+  /** A miss fails with EIO after this long. */
+  private static final Duration MISS_TIMEOUT = Duration.ofSeconds(15);
+
+  /**
+   * After that, misses of the same node fail at once for this long. The kernel repeats a failed
+   * read, and sends the lookups of one name in turn, each of which would wait again.
+   */
+  private static final Duration FAILURE_RETENTION = Duration.ofSeconds(1);
+
+  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+  private static final int REQUEST_BUFFER_BYTES = 64 << 10;
+  private static final int USUAL_MAX_READ_BYTES = 128 << 10;
+  private static final int READER_COUNT = Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8);
+
+  /** What a session reads from. It changes when the host drops its cache after a restore. */
+  record Source(TreeFileSystem files, Prefetcher prefetcher) {}
+
+  /** Fails a read at its first need of the upstream, as admission control may. */
+  private static final class CacheOnlyContext implements RequestContext {
+    private static final PitonException MISS = PitonException.overloaded("a read missed the cache");
+
+    @Override
+    public Deadline getDeadline() {
+      return Deadline.after(TIMEOUT);
+    }
+
+    @Override
+    public void beginUpstreamWork() {
+      throw MISS;
+    }
+  }
+
+  private final int device;
+  private final NodeTable nodes;
+  private final FuseHandler handler;
+  private final Supplier<Source> source;
+  private final Cache<Long, Boolean> failedNodes =
+      Caffeine.newBuilder().expireAfterWrite(FAILURE_RETENTION).executor(Runnable::run).build();
+
+  /** The threads that may use the device. The last one closes it. */
+  private final AtomicInteger userCount = new AtomicInteger(READER_COUNT);
+
+  FuseSession(int device, NodeTable nodes, Supplier<Source> source) {
+    this.device = device;
+    this.nodes = nodes;
+    this.handler = new FuseHandler(nodes);
+    this.source = source;
+  }
+
+  void startReaders() {
+    for (int index = 0; index < READER_COUNT; index++) {
+      Thread.ofPlatform()
+          .name("fuse-" + index)
+          .daemon()
+          .start(() -> ScopedValue.where(RequestContext.CURRENT, new CacheOnlyContext()).run(this::readRequests));
+    }
+  }
+
+  /** Frees the kernel's inodes of a view, except those in use. It waits for lookups in the root. */
+  void dropView(View view) {
+    if (userCount.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0) {
+      try (Arena arena = Arena.ofConfined()) {
+        new FuseReply(arena, 0).sendInvalidation(device, view.getName());
+      } finally {
+        releaseDevice();
+      }
+    }
+  }
+
+  int getNodeCount() {
+    return nodes.getNodeCount();
+  }
+
+  private void releaseDevice() {
+    if (userCount.decrementAndGet() == 0) {
+      var _ = Libc.CLOSE.invoke(device);
+    }
+  }
+
+  private void readRequests() {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment memory = arena.allocate(REQUEST_BUFFER_BYTES, Long.BYTES);
+      ByteBuffer message = memory.asByteBuffer().order(ByteOrder.nativeOrder());
+      FuseReply reply = new FuseReply(arena, USUAL_MAX_READ_BYTES);
+      while (true) {
+        int result = Libc.READ.invoke(device, memory.address(), memory.byteSize());
+        if (result >= 0) {
+          serveRequest(FuseRequest.decode(message), reply);
+        } else if (result != -Libc.ENOENT) {
+          if (result != -Libc.ENODEV) {
+            LOG.error("a read of the FUSE device failed with errno={}", -result);
+          }
+          return;
+        }
+      }
+    } finally {
+      releaseDevice();
+    }
+  }
+
+  private void serveRequest(FuseRequest request, FuseReply reply) {
+    try {
+      if (reply.canHold(request)) {
+        sendReply(request, reply, handler.handleRequest(request, source.get().files(), reply));
+        return;
+      }
+    } catch (RuntimeException _) {
+      // A miss, or a failure that the next attempts meet again and report.
+      reply.clear();
+    }
+    userCount.incrementAndGet();
+    Thread.startVirtualThread(() -> serveMiss(request));
+  }
+
+  private void serveMiss(FuseRequest request) {
+    try (Arena arena = Arena.ofConfined()) {
+      FuseReply reply = new FuseReply(arena, request.getMaxReadBytes());
+      int errno = Libc.EIO;
+      try {
+        if (failedNodes.getIfPresent(request.nodeId()) == null) {
+          Deadline deadline = Deadline.after(MISS_TIMEOUT);
+          errno =
+              ScopedValue.where(RequestContext.CURRENT, () -> deadline)
+                  .call(() -> repeatUntilDeadline(request, reply, deadline));
+        }
+      } catch (RuntimeException e) {
+        failedNodes.put(request.nodeId(), true);
+        LOG.warn("a read of a mount fails with EIO: {}", e.toString());
+      } finally {
+        sendReply(request, reply, errno);
+      }
+    } finally {
+      releaseDevice();
+    }
+  }
+
+  private int repeatUntilDeadline(FuseRequest request, FuseReply reply, Deadline deadline) {
+    while (true) {
+      Source current = source.get();
+      try {
+        reply.clear();
+        current.prefetcher().fetchAround(nodes, request);
+        return handler.handleRequest(request, current.files(), reply);
+      } catch (RuntimeException e) {
+        if (deadline.getRemainingNanos() < RETRY_DELAY.toNanos()) {
+          throw e;
+        }
+        Deadline.after(RETRY_DELAY).sleepUntilExpired();
+      }
+    }
+  }
+
+  /** ENOENT means that the kernel has given the request up, or has sent it again. */
+  private void sendReply(FuseRequest request, FuseReply reply, int errno) {
+    int result = errno == FuseHandler.NO_REPLY ? 0 : reply.sendReply(device, request, errno);
+    if (result < 0 && result != -Libc.ENOENT && result != -Libc.ENODEV) {
+      LOG.error("the reply to opcode={} failed with errno={}", request.opcode(), -result);
+    }
+  }
+}

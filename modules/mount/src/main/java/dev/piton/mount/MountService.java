@@ -1,0 +1,219 @@
+package dev.piton.mount;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.piton.api.Deadline;
+import dev.piton.api.ObjectSource;
+import dev.piton.model.Changeset;
+import dev.piton.model.TreeValue;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A host cache's mounts. It serves the FUSE connection that the helper holds, and asks the helper
+ * for each job's overlay. A host that runs as root starts the helper at the first mount; any other
+ * needs one that runs already. Thread-safe.
+ */
+public final class MountService {
+  private static final Logger LOG = LoggerFactory.getLogger(MountService.class);
+  private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(11);
+
+  private final Path dataDirectory;
+  private final Path helperProgram;
+  private final Path helperSocket;
+
+  /** Native calls block their thread, which therefore must not carry virtual ones. */
+  private final ExecutorService executor =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("mount").daemon().factory());
+
+  private volatile FuseSession.@Nullable Source source;
+  private volatile LayerPlanner planner = new LayerPlanner(this::dropView);
+
+  /** That of the current helper. One of a helper that has ended serves its mounts until they end. */
+  private volatile @Nullable FuseSession session;
+
+  public MountService(Path dataDirectory, Path helperProgram) {
+    this.dataDirectory = dataDirectory.toAbsolutePath();
+    this.helperProgram = helperProgram;
+    this.helperSocket = Path.of(this.dataDirectory + ".mounts", "socket");
+  }
+
+  /** Serves from {@code objects} from now on, beginning with the mounts of an earlier process. */
+  public void serveObjects(ObjectSource objects) {
+    source = new FuseSession.Source(new TreeFileSystem(objects), new Prefetcher(objects));
+    // The bases may belong to a history that a restore has replaced.
+    planner = new LayerPlanner(this::dropView);
+    if (Files.exists(helperSocket)) {
+      executor.execute(this::resumeSession);
+    }
+  }
+
+  /**
+   * Mounts {@code changeset} on the directory that the peer of {@code job} offers, and starts to
+   * fetch {@code expectedValues}. {@code workspaceState} becomes {@code .piton/state}.
+   */
+  public void mountChangeset(
+      SocketChannel job, Changeset changeset, List<TreeValue> expectedValues, byte[] workspaceState) {
+    callHelper(HelperConnection.MOUNT, job, planner.planLayers(changeset), workspaceState);
+    getSource().prefetcher().startFetch(expectedValues);
+  }
+
+  /** Detaches the mount that the peer of {@code job} offers. Its files go with its last user. */
+  public void unmountDirectory(SocketChannel job) {
+    callHelper(HelperConnection.UNMOUNT, job, List.of(), new byte[0]);
+  }
+
+  /** Returns the number of inodes that the kernel caches for the mounts. */
+  public int getNodeCount() {
+    FuseSession current = session;
+    return current == null ? 0 : current.getNodeCount();
+  }
+
+  private FuseSession.Source getSource() {
+    return requireNonNull(source, "the host has no cache yet");
+  }
+
+  private void callHelper(int type, SocketChannel job, List<View> layers, byte[] state) {
+    Runnable call =
+        () -> {
+          try (HelperConnection connection = connectWithSession()) {
+            int descriptor = SocketDescriptors.duplicateDescriptor(job);
+            try {
+              var _ = connection.sendRequest(type, layers, state, descriptor);
+            } finally {
+              var _ = Libc.CLOSE.invoke(descriptor);
+            }
+          } catch (IOException e) {
+            throw MountException.ofUnavailability(
+                "the mount helper does not respond: " + e.getMessage(), e);
+          }
+        };
+    var _ = Deadline.after(REQUEST_TIMEOUT).awaitResult(executor.submit(call), "the mount helper");
+  }
+
+  private HelperConnection connectWithSession() throws IOException {
+    FuseSession current = session;
+    if (current != null) {
+      try {
+        return HelperConnection.connect(helperSocket);
+      } catch (IOException _) {
+        endSession(current);
+      }
+    }
+    openSession(true);
+    return HelperConnection.connect(helperSocket);
+  }
+
+  private void resumeSession() {
+    try {
+      openSession(false);
+    } catch (IOException _) {
+      // No helper runs, so there are no mounts to resume.
+    } catch (MountException e) {
+      LOG.warn("cannot serve mounts: {}", e.getMessage());
+    }
+  }
+
+  private synchronized void openSession(boolean startsHelper) throws IOException {
+    if (session != null) {
+      return;
+    }
+    HelperConnection connection;
+    try {
+      connection = HelperConnection.connect(helperSocket);
+    } catch (IOException e) {
+      if (!startsHelper) {
+        throw e;
+      }
+      startHelper();
+      connection = HelperConnection.connect(helperSocket);
+    }
+    try {
+      attachDevice(connection);
+    } catch (IOException | RuntimeException e) {
+      connection.close();
+      throw e;
+    }
+  }
+
+  private void attachDevice(HelperConnection connection) throws IOException {
+    List<Integer> descriptors =
+        connection.sendRequest(
+            HelperConnection.SERVE, List.of(), new byte[0], HelperConnection.NO_DESCRIPTOR);
+    int device = descriptors.get(0);
+    NodeTable nodes;
+    try {
+      nodes = NodeTable.open(Path.of("/proc/self/fd/" + descriptors.get(1)));
+    } catch (IOException e) {
+      var _ = Libc.CLOSE.invoke(device);
+      throw MountException.ofUnavailability(String.valueOf(e.getMessage()), e);
+    } finally {
+      var _ = Libc.CLOSE.invoke(descriptors.get(1));
+    }
+    FuseSession newSession = new FuseSession(device, nodes, this::getSource);
+    newSession.startReaders();
+    session = newSession;
+    executor.execute(() -> sendHeartbeats(connection, newSession));
+    LOG.info("serving mounts, with node_count={}", nodes.getNodeCount());
+  }
+
+  /** Without them, the helper fails the requests that this process leaves unanswered. */
+  private void sendHeartbeats(HelperConnection connection, FuseSession ownSession) {
+    try (connection) {
+      while (true) {
+        connection.sendHeartbeat();
+        Deadline.after(HEARTBEAT_INTERVAL).sleepUntilExpired();
+      }
+    } catch (IOException e) {
+      LOG.warn("the mount helper has ended: {}", e.getMessage());
+    } finally {
+      endSession(ownSession);
+    }
+  }
+
+  private synchronized void endSession(FuseSession ended) {
+    if (ended.equals(session)) {
+      session = null;
+    }
+  }
+
+  private void startHelper() throws IOException {
+    if (!Files.getAttribute(Path.of("/proc/self"), "unix:uid").equals(0)) {
+      throw MountException.ofUnavailability(
+          "the host cache does not run as root, and no mount helper runs beside it", null);
+    }
+    if (!Files.isExecutable(helperProgram)) {
+      throw MountException.ofUnavailability("this build has no " + helperProgram, null);
+    }
+    Process helper =
+        new ProcessBuilder(helperProgram.toString(), "--exit-when-idle", dataDirectory.toString())
+            .redirectErrorStream(true)
+            .start();
+    helper.getOutputStream().close();
+    try (BufferedReader output = helper.inputReader(UTF_8)) {
+      String line = output.readLine();
+      if (!"ready".equals(line)) {
+        throw MountException.ofUnavailability(line == null ? "the mount helper exited" : line, null);
+      }
+    }
+  }
+
+  private void dropView(View view) {
+    FuseSession current = session;
+    if (current != null) {
+      executor.execute(() -> current.dropView(view));
+    }
+  }
+}
