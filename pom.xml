@@ -27,6 +27,7 @@
     <module>modules/config</module>
     <module>modules/server</module>
     <module>modules/workspace</module>
+    <module>modules/mount</module>
     <module>modules/git</module>
     <module>modules/cluster</module>
     <module>modules/cli</module>
@@ -115,6 +116,11 @@
       <dependency>
         <groupId>dev.piton</groupId>
         <artifactId>piton-workspace</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.piton</groupId>
+        <artifactId>piton-mount</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -16,7 +16,7 @@
 #include <unistd.h>
 
 /* As HostedCommands.java lists them. */
-static const char *const HOSTED_COMMANDS[] = {"checkout", "cat", "blame", "ls", "log", "show", "grep", "diff"};
+static const char *const HOSTED_COMMANDS[] = {"checkout", "cat", "blame", "ls", "log", "show", "grep", "diff", "mount", "unmount"};
 
 enum { CONNECTION_LOST = -2, HOST_UNAVAILABLE = -3, CHANGESET_ID_LENGTH = 64, MAX_RETAINED_HEAP_BYTES = 16 << 20 };
 
@@ -28,7 +28,7 @@ enum { FLAG_ALLOWS_SUBSTITUTE = 16 };
 static struct {
   const char *url, *token, *working_directory;
   char **arguments;
-  bool is_checkout;
+  bool is_checkout, has_target;
   /* The host may drop a job whose reader stalls. It then runs again at the same tip, and what was printed is skipped. */
   char pinned_main[CHANGESET_ID_LENGTH + 1];
   uint64_t printed_size;
@@ -64,7 +64,7 @@ static char *copy_field(const char *text, const char *separators) {
 static void encode_request(void) {
   struct target target = {0};
   char boot_id[64] = "", numbers[32];
-  if (job.is_checkout) {
+  if (job.has_target) {
     open_target(job.arguments, job.working_directory, &target);
     int file = open("/proc/sys/kernel/random/boot_id", O_RDONLY | O_CLOEXEC);
     if (file >= 0 && read(file, boot_id, sizeof boot_id - 1) < 0) boot_id[0] = '\0';
@@ -139,7 +139,7 @@ static bool asks_for_help(char **arguments) {
 static int run_attempt(void) {
   encode_request();
   int result = COMMAND_NOT_STARTED;
-  int status = open_exchange(job.url + strlen("unix://"), job.token, job.arguments[0], job.is_checkout);
+  int status = open_exchange(job.url + strlen("unix://"), job.token, job.arguments[0], job.has_target);
   /* The previous attempt may have ended between two exchanges. */
   if (status == 200 && job.is_checkout) restore_original_root();
   if (status == STATUS_UNREACHABLE) {
@@ -147,7 +147,8 @@ static int run_attempt(void) {
     set_failure(EXIT_UNAVAILABLE, "no response from the host cache: ", strerror(errno));
     if (!asks_for_help(job.arguments)) result = HOST_UNAVAILABLE;
   } else if (status == 404) {
-    set_failure(EXIT_ERROR, "PITON_URL is not a host cache of this version", "");
+    set_failure(EXIT_ERROR, "PITON_URL is not a host cache of this version",
+                is_mount_command(job.arguments[0]) ? ", so mounts are unavailable; piton checkout needs none" : "");
   } else if (status != 200 && status != STATUS_LOST) {
     set_failure(status == 429 || status == 503 ? EXIT_UNAVAILABLE : EXIT_ERROR, "", "");
     read_error_message(&job.reason);
@@ -240,6 +241,8 @@ int run_on_host(char **arguments, const char *working_directory, bool has_jvm) {
   job.arguments = arguments;
   job.working_directory = working_directory;
   job.is_checkout = strcmp(arguments[0], "checkout") == 0;
+  job.has_target = job.is_checkout || is_mount_command(arguments[0]);
+  has_jvm &= !is_mount_command(arguments[0]) || asks_for_help(arguments);
   /* Memory that is returned to the kernel costs page faults for the next file. */
   mallopt(M_MMAP_THRESHOLD, MAX_RETAINED_HEAP_BYTES);
   mallopt(M_TRIM_THRESHOLD, MAX_RETAINED_HEAP_BYTES);

@@ -43,6 +43,11 @@ bool restore_working_directory(char *path);
 /* host.c: returns the exit code. Without has_jvm, a host that cannot run the command is an error. */
 int run_on_host(char **arguments, const char *working_directory, bool has_jvm);
 
+/* mount.c: whether the command is one that only a host can run. */
+bool is_mount_command(const char *name);
+/* mount.c: lets the host's helper mount on the directory, or unmount it. */
+void offer_directory(int directory);
+
 /* sandbox.c: whether no resource limit would be divided among the commands of a daemon. */
 bool has_shareable_limits(void);
 

@@ -164,9 +164,14 @@ int main(int argument_count, char **arguments) {
     return EXIT_ERROR;
   }
 
-  bool is_shared = has_working_directory && !needs_own_jvm(arguments + 1);
+  bool is_shared = has_working_directory && (!needs_own_jvm(arguments + 1) || is_mount_command(arguments[1]));
   int exit_code = is_shared ? run_on_host(arguments + 1, working_directory, has_jvm) : COMMAND_NOT_STARTED;
   if (exit_code != COMMAND_NOT_STARTED) return exit_code;
+  if (!has_jvm && is_mount_command(arguments[1])) {
+    fputs("piton: mounts are unavailable: they need unix:///PATH of a host cache in PITON_URL, and PITON_TOKEN;\n"
+          "piton checkout needs no mount\n", stderr);
+    return EXIT_ERROR;
+  }
   if (!has_jvm) {
     fputs("piton: this command needs the whole distribution. By itself, this program runs checkout and the read\n"
           "commands, with PITON_URL set to unix:///PATH of a host cache and with PITON_TOKEN set.\n",

@@ -17,8 +17,9 @@
 #include <unistd.h>
 
 static char target_path[PATH_MAX], parent_path[PATH_MAX], staging_name[32];
-/* NULL unless the command is a checkout. */
+/* NULL unless the command has a directory. */
 static const char *target_name;
+static bool offers_target;
 
 /* Each descriptor plus one, so that an unused handle is zero. */
 static int descriptors[UINT16_MAX + 1];
@@ -121,6 +122,7 @@ static bool resolve_target(const char *argument, const char *working_directory, 
  */
 void open_target(char **arguments, const char *working_directory, struct target *target) {
   const char *argument = find_directory_argument(arguments);
+  offers_target = is_mount_command(arguments[0]);
   if (target_name != NULL) {
     *target = (struct target){argument, target_path, find_descriptor(PARENT_HANDLE) >= 0, false};
     return;
@@ -202,6 +204,9 @@ static int perform_operation(const struct operation *operation, struct buffer *r
   }
   int result = run_file_operation(find_descriptor(header.handle), operation->name,
                                   find_descriptor(header.other_handle), operation, reply);
+  if (offers_target && opens && result >= 0 && header.handle == PARENT_HANDLE && strcmp(operation->name, target_name) == 0) {
+    offer_directory(result);
+  }
   return opens ? store_descriptor(header.other_handle, result) : result;
 }
 

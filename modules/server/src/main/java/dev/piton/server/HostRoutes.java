@@ -11,4 +11,7 @@ public interface HostRoutes {
   HostRoutes NONE = (_, _) -> List.of();
 
   List<Route> createRoutes(Repository repository, Queries queries);
+
+  /** Gets the host's own cache, and each that replaces it. Routes are also made for a warm-up. */
+  default void useCache(Repository cache) {}
 }

@@ -148,7 +148,10 @@ public final class Node {
     }
     ClusterClock clock =
         new ClusterClock(stateDirectory == null ? null : stateDirectory.resolveSibling("clock"));
-    return CacheBackend.open(config, stateDirectory, history, clock, transport, warmUp::isRunning);
+    CacheBackend backend =
+        CacheBackend.open(config, stateDirectory, history, clock, transport, warmUp::isRunning);
+    hostRoutes.useCache(backend.getRepository());
+    return backend;
   }
 
   /** Returns null if the disk is unusable, since a cache can serve from memory alone. */

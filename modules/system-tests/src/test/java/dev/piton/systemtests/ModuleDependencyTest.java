@@ -43,11 +43,12 @@ class ModuleDependencyTest {
     "security, io model api config",
     "store, io model api query consensus",
     "cache, io model api query",
+    "mount, model api",
     "workspace, model api query",
     "git, model api query",
     "server, io model api query client consensus store cache security config",
     "cluster, io model api client security config",
-    "cli, io model api query client consensus store cache security config server workspace git cluster",
+    "cli, io model api query client consensus store cache security config server workspace mount git cluster",
     "sim, io model api query client cache workspace git cluster security config cli.framework",
   })
   void moduleUsesOnlyAllowedModules(String module, String allowedModules) {

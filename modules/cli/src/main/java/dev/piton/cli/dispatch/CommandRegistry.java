@@ -1,5 +1,7 @@
 package dev.piton.cli.dispatch;
 
+import dev.piton.cli.mount.MountCommand;
+import dev.piton.cli.mount.UnmountCommand;
 import dev.piton.cli.framework.JobArguments;
 import dev.piton.cli.framework.JobCommand;
 import dev.piton.cli.git.ExportCommand;
@@ -62,6 +64,8 @@ final class CommandRegistry {
 
     // Workspaces
     FACTORIES.put("checkout", () -> new CheckoutCommand());
+    FACTORIES.put("mount", () -> new MountCommand());
+    FACTORIES.put("unmount", () -> new UnmountCommand());
     FACTORIES.put("status", () -> new StatusCommand());
     FACTORIES.put("diff", () -> new DiffCommand());
     FACTORIES.put("add", () -> new AddCommand());

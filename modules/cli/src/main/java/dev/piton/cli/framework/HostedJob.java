@@ -1,5 +1,6 @@
 package dev.piton.cli.framework;
 
+import dev.piton.workspace.mount.Mounter;
 import dev.piton.api.Repository;
 import dev.piton.api.query.Queries;
 import dev.piton.model.ChangesetId;
@@ -27,6 +28,13 @@ public interface HostedJob {
 
   /** Returns the job's view of {@code directory}, the only one that it lets the host change. */
   CheckoutTarget getTarget(Path directory);
+
+  Mounter getMounter();
+
+  static CommandException createMountError(String cause) {
+    return new CommandException(
+        ExitCode.ERROR, "mounts are unavailable: " + cause + "; piton checkout needs no mount");
+  }
 
   /** Returns the tip that an earlier attempt of this command printed from or published, or null. */
   @Nullable ChangesetId findPinnedMain();

@@ -1,5 +1,6 @@
 package dev.piton.cli.framework;
 
+import dev.piton.workspace.mount.Mounter;
 import dev.piton.api.Caller;
 import dev.piton.api.Repository;
 import dev.piton.api.Revision;
@@ -143,6 +144,15 @@ public final class Invocation implements AutoCloseable {
     return job != null
         ? job.getTarget(directory)
         : CheckoutTarget.ofLocal(directory, getSystemCalls());
+  }
+
+  public Mounter getMounter() {
+    if (job != null) {
+      return job.getMounter();
+    }
+    var _ = requireVariable("PITON_TOKEN");
+    throw HostedJob.createMountError(
+        "they need the native bin/piton, and unix:///PATH of a host cache first in PITON_URL");
   }
 
   public void setPublicationListener(Consumer<ChangesetId> listener) {

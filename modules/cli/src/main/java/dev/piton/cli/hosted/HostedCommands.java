@@ -2,6 +2,7 @@ package dev.piton.cli.hosted;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.mount.MountService;
 import dev.piton.api.Repository;
 import dev.piton.api.query.Queries;
 import dev.piton.cli.framework.Invocation;
@@ -28,6 +29,8 @@ public final class HostedCommands implements HostRoutes {
   private static final Map<String, RequestClass> CLASSES =
       Map.of(
           "checkout", RequestClass.BULK,
+          "mount", RequestClass.READ,
+          "unmount", RequestClass.BULK,
           "cat", RequestClass.READ,
           "blame", RequestClass.READ,
           "ls", RequestClass.BULK,
@@ -39,10 +42,17 @@ public final class HostedCommands implements HostRoutes {
   private static final String PATH_PREFIX = "/v1/rpc/command-2-";
 
   private final ToIntBiFunction<List<String>, Invocation> runner;
+  private final MountService mounts;
 
   /** {@code runner} runs a command line, and returns its exit code. */
-  public HostedCommands(ToIntBiFunction<List<String>, Invocation> runner) {
+  public HostedCommands(ToIntBiFunction<List<String>, Invocation> runner, MountService mounts) {
     this.runner = runner;
+    this.mounts = mounts;
+  }
+
+  @Override
+  public void useCache(Repository cache) {
+    mounts.serveObjects(cache);
   }
 
   public static Set<String> getNames() {
@@ -67,7 +77,7 @@ public final class HostedCommands implements HostRoutes {
       throws IOException {
     try {
       MemoryCharge.beginCharging()
-          .run(() -> new JobSession(repository, queries, exchange).runCommand(name, runner));
+          .run(() -> new JobSession(repository, queries, mounts, exchange).runCommand(name, runner));
     } catch (UncheckedIOException e) {
       throw e.getCause() instanceof EOFException
           ? PitonException.invalidRequest("the job's request is incomplete")

@@ -1,5 +1,8 @@
 package dev.piton.cli.hosted;
 
+import dev.piton.workspace.mount.Mounter;
+import dev.piton.mount.MountService;
+import java.nio.channels.SocketChannel;
 import dev.piton.api.Repository;
 import dev.piton.api.query.Queries;
 import dev.piton.cli.framework.HostedJob;
@@ -27,13 +30,15 @@ final class JobSession implements HostedJob, CheckoutTarget {
 
   private final Repository repository;
   private final Queries queries;
+  private final MountService mounts;
   private final Exchange exchange;
   private final JobChannel channel;
   private final JobRequest request;
   private @Nullable ChangesetId pinnedMain;
   private boolean hasDownloadMemory;
 
-  JobSession(Repository repository, Queries queries, Exchange exchange) {
+  JobSession(Repository repository, Queries queries, MountService mounts, Exchange exchange) {
+    this.mounts = mounts;
     this.repository = repository;
     this.queries = queries;
     this.exchange = exchange;
@@ -86,6 +91,15 @@ final class JobSession implements HostedJob, CheckoutTarget {
     }
     CheckoutTarget.checkEncoding(getPath());
     return this;
+  }
+
+  @Override
+  public Mounter getMounter() {
+    SocketChannel socket = exchange.findUnixSocket();
+    if (socket == null) {
+      throw HostedJob.createMountError("the request did not come through the host's socket");
+    }
+    return new JobMounter(mounts, socket, request.targetPath());
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.piton.cli.operations;
 
+import dev.piton.mount.MountService;
+import java.util.function.Function;
 import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.Subcommand;
 import dev.piton.config.ConfigException;
@@ -39,9 +41,9 @@ public final class ServeCommand implements Subcommand {
           "Log every request, not only writes, failures and slow requests. Also set by PITON_DEBUG.")
   private boolean logsRequests;
 
-  private HostRoutes hostRoutes = HostRoutes.NONE;
+  private Function<MountService, HostRoutes> hostRoutes = _ -> HostRoutes.NONE;
 
-  public void setHostRoutes(HostRoutes hostRoutes) {
+  public void setHostRoutes(Function<MountService, HostRoutes> hostRoutes) {
     this.hostRoutes = hostRoutes;
   }
 
@@ -53,7 +55,11 @@ public final class ServeCommand implements Subcommand {
         config.getValue().name(),
         invocation.getStderr().getStream(),
         logsRequests || invocation.getVariable("PITON_DEBUG").isPresent());
-    Node.runNode(config, hostRoutes, invocation.getExecutable());
+    MountService mounts =
+        new MountService(
+            config.getValue().dataDirectory(),
+            invocation.getExecutable().resolveSibling("../libexec/piton-mount-helper").normalize());
+    Node.runNode(config, hostRoutes.apply(mounts), invocation.getExecutable());
   }
 
   /** The launcher chose the JVM's options, among them the heap size, without a TOML parser. */

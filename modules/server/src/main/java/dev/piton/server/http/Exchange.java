@@ -1,5 +1,8 @@
 package dev.piton.server.http;
 
+import java.nio.channels.SocketChannel;
+import java.net.UnixDomainSocketAddress;
+import org.eclipse.jetty.server.ConnectionMetaData;
 import dev.piton.api.Caller;
 import dev.piton.client.protocol.ErrorBody;
 import dev.piton.client.protocol.Headers;
@@ -99,6 +102,15 @@ public final class Exchange {
   /** Returns whether the caller was authenticated by a node certificate. */
   public boolean isFromNode() {
     return caller.token().isEmpty();
+  }
+
+  /** Returns the connection if it is a Unix socket, whose peer the kernel can name. */
+  public @Nullable SocketChannel findUnixSocket() {
+    ConnectionMetaData connection = request.getConnectionMetaData();
+    return connection.getLocalSocketAddress() instanceof UnixDomainSocketAddress
+            && connection.getConnection().getEndPoint().getTransport() instanceof SocketChannel socket
+        ? socket
+        : null;
   }
 
   public QueryParameters getQuery() {

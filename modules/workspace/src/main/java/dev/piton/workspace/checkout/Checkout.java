@@ -143,6 +143,11 @@ public final class Checkout {
   private Base replaceExisting(
       Directory parent, String name, LockedWorkspace workspace, boolean allowsSubstitute) {
     boolean isWorkspace = workspace.isWorkspace();
+    if (isWorkspace && workspace.isMount()) {
+      throw new WorkspaceException(
+          workspace.getRoot().describeChild("")
+              + " is a mount; piton update moves it, and piton unmount removes it");
+    }
     if (isWorkspace) {
       RootExchange.finishInterrupted(workspace, parent);
     }

@@ -20,13 +20,24 @@ public final class Directories {
 
   /** Creates or replaces {@code name} atomically and durably. The caller excludes other writers. */
   public static void replaceFile(Directory directory, String name, byte[] content) {
+    replaceFile(directory, name, content, null);
+  }
+
+  /** As above, where a sync has an effect only in {@code view}, which shows the same directory. */
+  public static void replaceFile(
+      Directory directory, String name, byte[] content, @Nullable Directory view) {
     String temporaryName = name + ".tmp";
     directory.removeFile(temporaryName);
     try (OpenFile file = directory.createFile(temporaryName, false)) {
       file.writeBytes(content);
       file.sync();
     }
+    if (view != null) {
+      try (OpenFile file = view.openFile(temporaryName)) {
+        file.sync();
+      }
+    }
     directory.renameChild(temporaryName, directory, name, Directory.RenameMode.REPLACE);
-    directory.sync();
+    (view != null ? view : directory).sync();
   }
 }

@@ -2,6 +2,7 @@ package dev.piton.workspace.scan;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.workspace.state.MountedFiles;
 import dev.piton.api.Repository;
 import dev.piton.model.FileMode;
 import dev.piton.model.Limits;
@@ -386,6 +387,7 @@ public final class WorkspaceScanner {
 
   private void reportDeletion(IndexEntry entry) {
     if (scanned.contains(entry.path())) {
+      MountedFiles.checkIsFile(entry);
       result.changes().add(new LocalChange(entry.path(), entry.version(), null, 0, 0));
     }
     skipEntry();

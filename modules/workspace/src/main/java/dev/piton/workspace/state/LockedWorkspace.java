@@ -3,6 +3,8 @@ package dev.piton.workspace.state;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
+import java.util.ArrayList;
 import dev.piton.api.Repository;
 import dev.piton.api.Walker;
 import dev.piton.api.Want;
@@ -44,6 +46,7 @@ public final class LockedWorkspace implements AutoCloseable {
   private @Nullable String workingPath;
 
   private @Nullable GitSettings gitSettings;
+  private @Nullable MountedFiles mountedFiles;
   private Runnable saveListener = () -> {};
   private @Nullable SystemCallException removalFailure;
 
@@ -214,6 +217,10 @@ public final class LockedWorkspace implements AutoCloseable {
             .anyMatch(name -> getMetadata().findStatus(name) != null);
   }
 
+  public boolean isMount() {
+    return hasMetadata() && getMetadata().findStatus(Layout.MOUNT) != null;
+  }
+
   /** Creates the metadata directory if it is absent. */
   public Directory getMetadata() {
     if (metadata == null) {
@@ -247,7 +254,11 @@ public final class LockedWorkspace implements AutoCloseable {
   }
 
   public void writeState(WorkspaceState state) {
-    Directories.replaceFile(getMetadata(), Layout.STATE, state.encode());
+    try (Directory view = getMetadata().findDirectory(Layout.MOUNT)) {
+      // In a copy of a mount, it is an ordinary directory.
+      boolean needsView = view != null && view.getStatus().isMountRoot();
+      Directories.replaceFile(getMetadata(), Layout.STATE, state.encode(), needsView ? view : null);
+    }
   }
 
   public boolean hasSavedFiles() {
@@ -258,7 +269,10 @@ public final class LockedWorkspace implements AutoCloseable {
 
   /** Opens the index. It is only a cache, so a lost or damaged one is listed again. */
   public IndexReader openIndex(WorkspaceState state, Supplier<Repository> repository) {
-    if (!IndexReader.isIntact(getMetadata(), Layout.INDEX, state.generation())) {
+    boolean isIntact = IndexReader.isIntact(getMetadata(), Layout.INDEX, state.generation());
+    if (isMount()) {
+      refreshMountIndex(state, repository, isIntact);
+    } else if (!isIntact) {
       Want.Walk walk =
           new Want.Walk(
               state.base().changeset(), PathSelection.of(state.paths()), Want.Depth.TREES);
@@ -278,6 +292,23 @@ public final class LockedWorkspace implements AutoCloseable {
                   }));
     }
     return new IndexReader(getMetadata(), Layout.INDEX, state.generation());
+  }
+
+  private void refreshMountIndex(
+      WorkspaceState state, Supplier<Repository> repository, boolean isIntact) {
+    List<IndexEntry> earlierEntries = new ArrayList<>();
+    if (isIntact) {
+      try (IndexReader index = new IndexReader(getMetadata(), Layout.INDEX, state.generation())) {
+        index.iterateEntries().forEachRemaining(earlierEntries::add);
+      }
+    }
+    if (mountedFiles == null) {
+      mountedFiles = new MountedFiles(root, repository);
+    }
+    List<IndexEntry> entries = mountedFiles.listIndexEntries(state.base().changeset(), earlierEntries);
+    if (!isIntact || !entries.equals(earlierEntries)) {
+      replaceIndex(state, writer -> entries.forEach(writer::appendEntry));
+    }
   }
 
   /** Returns whether the base is a draft that was made here, rather than only checked out. */

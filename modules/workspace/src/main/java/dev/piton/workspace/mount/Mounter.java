@@ -1,0 +1,13 @@
+package dev.piton.workspace.mount;
+
+import dev.piton.model.Changeset;
+import dev.piton.model.TreeValue;
+import java.util.List;
+
+/** Acts on the directory that a job has opened last as its command's target. */
+public interface Mounter {
+  /** {@code expectedValues} are fetched ahead, and {@code state} becomes {@code .piton/state}. */
+  void attachMount(Changeset changeset, List<TreeValue> expectedValues, byte[] state);
+
+  void detachMount();
+}

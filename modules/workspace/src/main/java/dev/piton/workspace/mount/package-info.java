@@ -1,0 +1,2 @@
+/** Creates and removes the workspaces that are mounts. */
+package dev.piton.workspace.mount;
