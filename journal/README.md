@@ -40,6 +40,12 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 - [A slow or hung disk under virtual threads](hung-disk.md)
 - [The outage after a restart of every store](restart-of-every-store.md)
 
+## Mounts
+
+- [The layers of a mount, and its node table](mount-layers.md)
+- [The privileged helper](mount-helper.md)
+- [A mount as a workspace](mount-workspace.md)
+
 ## Caches and the read of main
 
 - [Fetch and the cache's miss path](fetch-and-cache.md)

@@ -10,7 +10,7 @@
 #include <stdint.h>
 #include <sys/socket.h>
 
-enum { PROTOCOL_VERSION = 1, MAX_LAYER_COUNT = 2, LAYER_NAME_BYTES = 160, MAX_STATE_BYTES = 1024 };
+enum { PROTOCOL_VERSION = 1, MAX_LAYER_COUNT = 2, LAYER_NAME_BYTES = 160, MAX_STATE_BYTES = 1024, BOOT_ID_BYTES = 37 };
 
 enum request_type { REQUEST_SERVE = 1, REQUEST_MOUNT, REQUEST_UNMOUNT };
 
@@ -26,7 +26,13 @@ struct request {
 };
 
 /* A reply is one of these bytes, and then a message for the job's user. */
-enum reply_code { REPLY_SUCCESS, REPLY_REFUSED, REPLY_UNSUPPORTED };
+enum reply_code {
+  REPLY_SUCCESS,
+  REPLY_REFUSED,
+  REPLY_UNSUPPORTED,
+  /* Not what was requested is mounted, but what the directory held before a reboot. */
+  REPLY_RESUMED,
+};
 
 /* The job, as the kernel reports the peer of its connection. The host cannot choose it. */
 struct job {
@@ -38,6 +44,7 @@ struct job {
 
 /* main.c */
 extern int shared_mount, unmount_events, proc_directory;
+extern char boot_id[BOOT_ID_BYTES];
 void send_reply(int connection, enum reply_code code, const char *message);
 
 /* device.c: the FUSE connection, which the host serves. */
@@ -53,13 +60,22 @@ _Noreturn void mount_overlay(int connection, const struct request *request, cons
 _Noreturn void unmount_overlay(int connection, const struct job *job);
 
 /* storage.c: the directories of the jobs, below the working directory. */
-enum { JOB_PATH_BYTES = 64 };
+enum { JOB_PATH_BYTES = 96 };
+/* What a later boot needs to mount a job's files again. */
+struct job_record {
+  /* In saved/. It stands for the job's user and the directory under the mount. */
+  char saved_path[JOB_PATH_BYTES];
+  char boot_id[BOOT_ID_BYTES];
+  char layers[MAX_LAYER_COUNT][LAYER_NAME_BYTES];
+};
+int write_job_record(int job_directory, const struct job_record *record);
+bool read_job_record(int job_directory, struct job_record *record);
 bool prepare_storage(void);
 void format_job_path(char path[static JOB_PATH_BYTES], int watch);
 void format_new_job_path(char path[static JOB_PATH_BYTES], pid_t worker);
 int count_jobs(void);
 bool is_empty_directory(int directory);
-void discard_job(const char *path);
+void discard_entry(int parent, const char *name);
 void save_jobs(void);
 void expire_saved_jobs(void);
 void empty_trash(void);

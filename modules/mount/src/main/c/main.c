@@ -44,6 +44,7 @@ enum {
 };
 
 int shared_mount, unmount_events, proc_directory;
+char boot_id[BOOT_ID_BYTES];
 
 static int device, node_table, listener, host_connection = -1;
 static uid_t host_user_id;
@@ -224,7 +225,7 @@ static void read_unmount_events(void) {
   while (read(unmount_events, &event, sizeof event) == sizeof event) {
     if (!(event.mask & IN_UNMOUNT)) continue;
     format_job_path(path, event.wd);
-    discard_job(path);
+    discard_entry(AT_FDCWD, path);
     has_trash = true;
   }
 }
@@ -241,7 +242,7 @@ static void reap_children(void) {
       worker_count--;
       if (status == 0) continue;
       format_new_job_path(path, child);
-      discard_job(path);
+      discard_entry(AT_FDCWD, path);
       has_trash = true;
     }
   }
@@ -315,6 +316,8 @@ int main(int argument_count, char **arguments) {
   int signals = check_setup(signalfd(-1, &handled_signals, SFD_CLOEXEC | SFD_NONBLOCK), "handle signals");
 
   device = check_setup(open("/dev/fuse", O_RDWR | O_CLOEXEC), "open /dev/fuse");
+  int boot_file = check_setup(open("/proc/sys/kernel/random/boot_id", O_RDONLY | O_CLOEXEC), "read the boot id");
+  check_setup((int)read(boot_file, boot_id, sizeof boot_id - 1), "read the boot id");
   enter_storage(arguments[argument_count - 1]);
   isolate_mounts();
   check_setup(prepare_storage() ? 0 : -1, "create its directories");

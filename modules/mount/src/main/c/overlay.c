@@ -12,6 +12,7 @@
 #include <sched.h>
 #include <stdio.h>
 #include <string.h>
+#include <sys/file.h>
 #include <sys/inotify.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
@@ -91,7 +92,7 @@ static int open_layer(const char *name, const struct job *job) {
   return layer;
 }
 
-static int create_overlay(const struct request *request, const struct job *job, int upper, int work, unsigned attributes) {
+static int create_overlay(const struct job_record *record, const struct job *job, int upper, int work, unsigned attributes) {
   static const char *const OPTIONS[][2] = {{"source", "piton"}, {"redirect_dir", "on"}, {"xino", "on"},
                                            {"index", "off"},    {"metacopy", "off"},    {"nfs_export", "off"}};
   int context = check_call(fsopen("overlay", FSOPEN_CLOEXEC), "use overlayfs");
@@ -100,8 +101,8 @@ static int create_overlay(const struct request *request, const struct job *job, 
   }
   /* Otherwise each copy-up syncs its file, and each unmount the whole file system. */
   check_call(fsconfig(context, FSCONFIG_SET_FLAG, "volatile", NULL, 0), "set an option of overlayfs");
-  for (int index = 0; index < MAX_LAYER_COUNT && request->layers[index][0] != '\0'; index++) {
-    check_call(fsconfig(context, FSCONFIG_SET_FD, "lowerdir+", NULL, open_layer(request->layers[index], job)), "add a layer");
+  for (int index = 0; index < MAX_LAYER_COUNT && record->layers[index][0] != '\0'; index++) {
+    check_call(fsconfig(context, FSCONFIG_SET_FD, "lowerdir+", NULL, open_layer(record->layers[index], job)), "add a layer");
   }
   check_call(fsconfig(context, FSCONFIG_SET_FD, "upperdir", NULL, upper), "keep an overlay's files on its file system");
   check_call(fsconfig(context, FSCONFIG_SET_FD, "workdir", NULL, work), "keep an overlay's files on its file system");
@@ -128,6 +129,50 @@ static int watch_directory(int directory) {
 
 static void enter_namespace(const struct job *job) { check_call(setns(job->process, CLONE_NEWNS), "enter the job's mount namespace"); }
 
+/* The directories of one mount, and the path of the first. */
+struct job_files {
+  int directory, upper, metadata;
+  char path[JOB_PATH_BYTES];
+};
+
+static int open_child(int parent, const char *name) { return openat(parent, name, O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC); }
+
+/* An inode number alone is used again, so a directory without a birth time has no earlier mount. */
+static bool format_saved_path(int directory, const struct job *job, char path[static JOB_PATH_BYTES]) {
+  struct statx status;
+  check_call(statx(directory, "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &status), "read the directory's status");
+  snprintf(path, JOB_PATH_BYTES, "saved/%u-%llu-%lld.%u", job->credentials.uid, (unsigned long long)status.stx_ino,
+           (long long)status.stx_btime.tv_sec, status.stx_btime.tv_nsec);
+  return status.stx_mask & STATX_BTIME;
+}
+
+/* Takes the layers of an earlier boot's mount into `record`. One of this boot may still be in use. */
+static bool open_saved_files(struct job_record *record, struct job_files *files) {
+  struct job_record saved;
+  strcpy(files->path, record->saved_path);
+  files->directory = open_child(AT_FDCWD, files->path);
+  if (files->directory < 0 || flock(files->directory, LOCK_EX | LOCK_NB) != 0 || !read_job_record(files->directory, &saved) ||
+      strcmp(saved.boot_id, boot_id) == 0) {
+    return false;
+  }
+  files->upper = open_child(files->directory, "upper");
+  files->metadata = open_child(files->upper, ".piton");
+  if (open_child(files->metadata, "mount") < 0) return false;
+  memcpy(record->layers, saved.layers, sizeof saved.layers);
+  /* overlayfs refuses the work directory of a volatile mount. */
+  discard_entry(files->directory, "work");
+  return true;
+}
+
+static void create_files(const struct request *request, const struct job *job, mode_t mode, struct job_files *files) {
+  format_new_job_path(files->path, getpid());
+  files->directory = create_directory(AT_FDCWD, files->path, 0700, NULL);
+  files->upper = create_directory(files->directory, "upper", mode, &job->credentials);
+  files->metadata = create_directory(files->upper, ".piton", 0755, &job->credentials);
+  check_call(mkdirat(files->metadata, "mount", 0755), "create a directory");
+  write_file(files->metadata, "state", request->state, request->state_size, &job->credentials);
+}
+
 void mount_overlay(int connection, const struct request *request, const struct job *job) {
   reply_connection = connection;
   struct stat status;
@@ -140,22 +185,24 @@ void mount_overlay(int connection, const struct request *request, const struct j
   check_request(request->state_size <= MAX_STATE_BYTES, "has a malformed state");
   if (count_jobs() >= MAX_JOB_COUNT) exit_with_reply(REPLY_UNSUPPORTED, "the host has its limit of 4096 mounts");
 
-  char new_path[JOB_PATH_BYTES], path[JOB_PATH_BYTES];
-  format_new_job_path(new_path, getpid());
-  int storage = check_call(open(".", O_PATH | O_CLOEXEC), "open its directory");
-  int job_directory = create_directory(storage, new_path, 0700, NULL);
-  int upper = create_directory(job_directory, "upper", status.st_mode & 0777, &job->credentials);
-  int metadata = create_directory(upper, ".piton", 0755, &job->credentials);
-  check_call(mkdirat(metadata, "mount", 0755), "create a directory");
-  write_file(metadata, "state", request->state, request->state_size, &job->credentials);
+  struct job_record record;
+  struct job_files files;
+  memcpy(record.layers, request->layers, sizeof record.layers);
+  strcpy(record.boot_id, boot_id);
+  bool is_resumed = format_saved_path(directory, job, record.saved_path) && open_saved_files(&record, &files);
+  if (!is_resumed) create_files(request, job, status.st_mode & 0777, &files);
   unsigned attributes = MOUNT_ATTR_NOSUID | MOUNT_ATTR_NODEV | (file_system.f_flags & ST_NOEXEC ? MOUNT_ATTR_NOEXEC : 0);
-  int overlay = create_overlay(request, job, upper, create_directory(job_directory, "work", 0700, NULL), attributes);
-  attach_sync_view(overlay, metadata);
+  int overlay = create_overlay(&record, job, files.upper, create_directory(files.directory, "work", 0700, NULL), attributes);
+  attach_sync_view(overlay, files.metadata);
+  check_call(write_job_record(files.directory, &record), "record the mount");
+
+  char path[JOB_PATH_BYTES];
+  int storage = check_call(open(".", O_PATH | O_CLOEXEC), "open its directory");
   format_job_path(path, watch_directory(overlay));
-  check_call(renameat(storage, new_path, storage, path), "name the job's directory");
+  check_call(renameat(storage, files.path, storage, path), "name the job's directory");
   enter_namespace(job);
   check_call(move_mount(overlay, "", directory, "", MOVE_MOUNT_F_EMPTY_PATH | MOVE_MOUNT_T_EMPTY_PATH), "attach the overlay");
-  exit_with_reply(REPLY_SUCCESS, "");
+  exit_with_reply(is_resumed ? REPLY_RESUMED : REPLY_SUCCESS, "");
 }
 
 void unmount_overlay(int connection, const struct job *job) {

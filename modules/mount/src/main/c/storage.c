@@ -12,7 +12,6 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <stdio.h>
-#include <stdlib.h>
 #include <string.h>
 #include <sys/stat.h>
 #include <time.h>
@@ -36,7 +35,7 @@ static void close_listing(DIR *listing) {
   if (listing != NULL) closedir(listing);
 }
 
-/* Gives `name` a new name in `destination`, which starts with the time in seconds. */
+/* Gives `name` a unique name in `destination`. */
 static bool move_entry(int parent, const char *name, const char *destination) {
   static unsigned counter;
   char path[JOB_PATH_BYTES];
@@ -75,18 +74,45 @@ bool is_empty_directory(int directory) {
   return is_empty;
 }
 
-void discard_job(const char *path) { move_entry(AT_FDCWD, path, "trash"); }
+void discard_entry(int parent, const char *name) { move_entry(parent, name, "trash"); }
+
+/* A symlink is metadata, so it is durable once any later sync of the job's has committed the journal. */
+int write_job_record(int job_directory, const struct job_record *record) {
+  char text[sizeof *record];
+  snprintf(text, sizeof text, "%s %s %s %s", record->saved_path, record->boot_id, record->layers[0], record->layers[1]);
+  unlinkat(job_directory, "record", 0);
+  return symlinkat(text, job_directory, "record");
+}
+
+bool read_job_record(int job_directory, struct job_record *record) {
+  char text[sizeof *record] = "";
+  *record = (struct job_record){0};
+  return readlinkat(job_directory, "record", text, sizeof text - 1) > 0 &&
+         sscanf(text, "%95s %36s %159s %159s", record->saved_path, record->boot_id, record->layers[0], record->layers[1]) >= 3;
+}
 
 void save_jobs(void) {
   DIR *listing = open_listing(AT_FDCWD, "jobs");
-  for (const char *name; (name = read_name(listing)) != NULL;) move_entry(dirfd(listing), name, "saved");
+  for (const char *name; (name = read_name(listing)) != NULL;) {
+    struct job_record record;
+    int directory = openat(dirfd(listing), name, O_PATH | O_CLOEXEC);
+    /* Containers can each have a mount on one directory. */
+    if (!read_job_record(directory, &record) || renameat2(dirfd(listing), name, AT_FDCWD, record.saved_path, RENAME_NOREPLACE) != 0) {
+      move_entry(dirfd(listing), name, "saved");
+    }
+    close(directory);
+  }
   close_listing(listing);
 }
 
 void expire_saved_jobs(void) {
   DIR *listing = open_listing(AT_FDCWD, "saved");
   for (const char *name; (name = read_name(listing)) != NULL;) {
-    if (time(NULL) - atoll(name) > SAVED_SECONDS) move_entry(dirfd(listing), name, "trash");
+    /* The rename to saved/ has set this time. */
+    struct stat status;
+    if (fstatat(dirfd(listing), name, &status, AT_SYMLINK_NOFOLLOW) == 0 && time(NULL) - status.st_ctime > SAVED_SECONDS) {
+      discard_entry(dirfd(listing), name);
+    }
   }
   close_listing(listing);
 }

@@ -1,5 +1,6 @@
 package dev.piton.cluster;
 
+import dev.piton.config.Role;
 import dev.piton.config.ConfigException;
 import dev.piton.config.NodeConfig;
 import dev.piton.config.NodeConfigFile;
@@ -118,6 +119,10 @@ public record Deployment(List<NodeUpdate> nodes, List<String> removedNodes) {
     provisioner.writeNode(file.topology(), node, directory);
     NodeProvisioner.writeIfChanged(
         directory.path().resolve(unitName), SystemdUnit.format(file, node));
+    if (node.role() == Role.HOST) {
+      NodeProvisioner.writeIfChanged(
+          directory.path().resolve(MountHelperUnit.getFileName(node)), MountHelperUnit.format(file, node));
+    }
     NodeConfig oldConfig = oldFiles.parseConfig(directory);
     List<Path> writtenFiles =
         DeploymentBaseline.NodeFiles.read(directory).listChangedFiles(oldFiles).stream()

@@ -62,6 +62,15 @@ class DeploymentTest {
   }
 
   @Test
+  void hostGetsUnitOfItsMountHelper() throws IOException {
+    deployNodes(NODES, false);
+    assertThat(getNodePath("host-0").resolve("piton-host-0-mounts.service"))
+        .content()
+        .contains("/libexec/piton-mount-helper\" \"" + readConfig("host-0").dataDirectory() + "\"\n")
+        .doesNotContain("User=");
+  }
+
+  @Test
   void onlyStoresGetKeysOfTheRaftAuthority() throws Exception {
     deployNodes(NODES, false);
     assertThat(getNodePath("central-0").toFile().list())

@@ -59,13 +59,15 @@ final class FuseSession {
   private final NodeTable nodes;
   private final FuseHandler handler;
   private final Supplier<Source> source;
+  private final MountCounters counters;
   private final Cache<Long, Boolean> failedNodes =
       Caffeine.newBuilder().expireAfterWrite(FAILURE_RETENTION).executor(Runnable::run).build();
 
   /** The threads that may use the device. The last one closes it. */
   private final AtomicInteger userCount = new AtomicInteger(READER_COUNT);
 
-  FuseSession(int device, NodeTable nodes, Supplier<Source> source) {
+  FuseSession(int device, NodeTable nodes, Supplier<Source> source, MountCounters counters) {
+    this.counters = counters;
     this.device = device;
     this.nodes = nodes;
     this.handler = new FuseHandler(nodes);
@@ -124,6 +126,7 @@ final class FuseSession {
   }
 
   private void serveRequest(FuseRequest request, FuseReply reply) {
+    counters.requestCount().increment();
     try {
       if (reply.canHold(request)) {
         sendReply(request, reply, handler.handleRequest(request, source.get().files(), reply));
@@ -133,6 +136,7 @@ final class FuseSession {
       // A miss, or a failure that the next attempts meet again and report.
       reply.clear();
     }
+    counters.missCount().increment();
     userCount.incrementAndGet();
     Thread.startVirtualThread(() -> serveMiss(request));
   }
@@ -152,6 +156,9 @@ final class FuseSession {
         failedNodes.put(request.nodeId(), true);
         LOG.warn("a read of a mount fails with EIO: {}", e.toString());
       } finally {
+        if (errno == Libc.EIO) {
+          counters.failureCount().increment();
+        }
         sendReply(request, reply, errno);
       }
     } finally {

@@ -31,6 +31,7 @@ final class HelperConnection implements AutoCloseable {
   private static final int MAX_REPLY_BYTES = 512;
   private static final int REPLY_SUCCESS = 0;
   private static final int REPLY_REFUSED = 1;
+  private static final int REPLY_RESUMED = 3;
 
   /** Longer than the helper lets a request run, and shorter than a job waits. */
   private static final int TIMEOUT_SECONDS = 10;
@@ -49,6 +50,8 @@ final class HelperConnection implements AutoCloseable {
   private static final int MSGHDR_BYTES = 56;
   private static final int CMSGHDR_BYTES = 16;
   private static final int CONTROL_BYTES = CMSGHDR_BYTES + 2 * Integer.BYTES;
+
+  record Reply(boolean isResumed, List<Integer> descriptors) {}
 
   private final int socket;
 
@@ -88,11 +91,11 @@ final class HelperConnection implements AutoCloseable {
   }
 
   /**
-   * Sends the connection's one request, and returns the descriptors in its reply.
+   * Sends the connection's one request.
    *
    * @throws MountException if the helper reports a failure
    */
-  List<Integer> sendRequest(int type, List<View> layers, byte[] state, int descriptor)
+  Reply sendRequest(int type, List<View> layers, byte[] state, int descriptor)
       throws IOException {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment request = arena.allocate(REQUEST_BYTES, Integer.BYTES);
@@ -116,7 +119,7 @@ final class HelperConnection implements AutoCloseable {
     }
   }
 
-  private List<Integer> receiveReply(Arena arena) throws IOException {
+  private Reply receiveReply(Arena arena) throws IOException {
     MemorySegment reply = arena.allocate(MAX_REPLY_BYTES + 1);
     MemorySegment control = arena.allocate(CONTROL_BYTES, Long.BYTES);
     long header = createHeader(arena, reply.asSlice(0, MAX_REPLY_BYTES), control);
@@ -124,7 +127,7 @@ final class HelperConnection implements AutoCloseable {
       throw new IOException("it closed the connection");
     }
     int code = reply.get(JAVA_BYTE, 0);
-    if (code != REPLY_SUCCESS) {
+    if (code != REPLY_SUCCESS && code != REPLY_RESUMED) {
       String message = reply.getString(1);
       throw code == REPLY_REFUSED
           ? MountException.ofRefusal(message)
@@ -134,7 +137,7 @@ final class HelperConnection implements AutoCloseable {
     for (long offset = CMSGHDR_BYTES; offset < control.get(JAVA_LONG, 0); offset += Integer.BYTES) {
       descriptors.add(control.get(JAVA_INT, offset));
     }
-    return descriptors;
+    return new Reply(code == REPLY_RESUMED, descriptors);
   }
 
   void sendHeartbeat() throws IOException {

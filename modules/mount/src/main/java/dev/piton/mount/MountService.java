@@ -3,6 +3,8 @@ package dev.piton.mount;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.Callable;
 import dev.piton.api.Deadline;
 import dev.piton.api.ObjectSource;
 import dev.piton.model.Changeset;
@@ -33,6 +35,7 @@ public final class MountService {
   private final Path dataDirectory;
   private final Path helperProgram;
   private final Path helperSocket;
+  private final MountCounters counters = new MountCounters(new LongAdder(), new LongAdder(), new LongAdder());
 
   /** Native calls block their thread, which therefore must not carry virtual ones. */
   private final ExecutorService executor =
@@ -63,16 +66,20 @@ public final class MountService {
   /**
    * Mounts {@code changeset} on the directory that the peer of {@code job} offers, and starts to
    * fetch {@code expectedValues}. {@code workspaceState} becomes {@code .piton/state}.
+   *
+   * @return false if what that directory held before a reboot is mounted instead
    */
-  public void mountChangeset(
+  public boolean mountChangeset(
       SocketChannel job, Changeset changeset, List<TreeValue> expectedValues, byte[] workspaceState) {
-    callHelper(HelperConnection.MOUNT, job, planner.planLayers(changeset), workspaceState);
+    HelperConnection.Reply reply =
+        callHelper(HelperConnection.MOUNT, job, planner.planLayers(changeset), workspaceState);
     getSource().prefetcher().startFetch(expectedValues);
+    return !reply.isResumed();
   }
 
   /** Detaches the mount that the peer of {@code job} offers. Its files go with its last user. */
   public void unmountDirectory(SocketChannel job) {
-    callHelper(HelperConnection.UNMOUNT, job, List.of(), new byte[0]);
+    var _ = callHelper(HelperConnection.UNMOUNT, job, List.of(), new byte[0]);
   }
 
   /** Returns the number of inodes that the kernel caches for the mounts. */
@@ -81,17 +88,21 @@ public final class MountService {
     return current == null ? 0 : current.getNodeCount();
   }
 
+  public MountCounters getCounters() {
+    return counters;
+  }
+
   private FuseSession.Source getSource() {
     return requireNonNull(source, "the host has no cache yet");
   }
 
-  private void callHelper(int type, SocketChannel job, List<View> layers, byte[] state) {
-    Runnable call =
+  private HelperConnection.Reply callHelper(int type, SocketChannel job, List<View> layers, byte[] state) {
+    Callable<HelperConnection.Reply> call =
         () -> {
           try (HelperConnection connection = connectWithSession()) {
             int descriptor = SocketDescriptors.duplicateDescriptor(job);
             try {
-              var _ = connection.sendRequest(type, layers, state, descriptor);
+              return connection.sendRequest(type, layers, state, descriptor);
             } finally {
               var _ = Libc.CLOSE.invoke(descriptor);
             }
@@ -100,7 +111,7 @@ public final class MountService {
                 "the mount helper does not respond: " + e.getMessage(), e);
           }
         };
-    var _ = Deadline.after(REQUEST_TIMEOUT).awaitResult(executor.submit(call), "the mount helper");
+    return Deadline.after(REQUEST_TIMEOUT).awaitResult(executor.submit(call), "the mount helper");
   }
 
   private HelperConnection connectWithSession() throws IOException {
@@ -151,7 +162,7 @@ public final class MountService {
   private void attachDevice(HelperConnection connection) throws IOException {
     List<Integer> descriptors =
         connection.sendRequest(
-            HelperConnection.SERVE, List.of(), new byte[0], HelperConnection.NO_DESCRIPTOR);
+            HelperConnection.SERVE, List.of(), new byte[0], HelperConnection.NO_DESCRIPTOR).descriptors();
     int device = descriptors.get(0);
     NodeTable nodes;
     try {
@@ -162,7 +173,7 @@ public final class MountService {
     } finally {
       var _ = Libc.CLOSE.invoke(descriptors.get(1));
     }
-    FuseSession newSession = new FuseSession(device, nodes, this::getSource);
+    FuseSession newSession = new FuseSession(device, nodes, this::getSource, counters);
     newSession.startReaders();
     session = newSession;
     executor.execute(() -> sendHeartbeats(connection, newSession));

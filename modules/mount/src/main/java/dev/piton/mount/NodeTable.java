@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import java.util.concurrent.ThreadLocalRandom;
 import dev.piton.model.Digest;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -163,6 +164,8 @@ final class NodeTable {
     if (index >= slots.byteSize() / SLOT_BYTES) {
       throw new IllegalStateException("the node table is full at node_count=" + nodeCount);
     }
+    // An overlay stores ids on disk, where those of an earlier boot's table must match none.
+    setInt(index, GENERATION, ThreadLocalRandom.current().nextInt(1 << 30));
     slots.set(JAVA_INT, HEADER_LAST_INDEX, index);
     return index;
   }

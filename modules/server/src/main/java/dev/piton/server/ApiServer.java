@@ -80,6 +80,7 @@ final class ApiServer implements AutoCloseable {
     ConnectionBudget connections =
         new ConnectionBudget(limits.getConnectionMemoryBytes(), admission.getConnectionMemory());
     NodeMetrics.addAdmissionMetrics(meters, admission, connections);
+    hostRoutes.addMetrics(meters);
     addBackendMetrics();
     handler =
         new ApiHandler(

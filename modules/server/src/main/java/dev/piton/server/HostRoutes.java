@@ -1,5 +1,6 @@
 package dev.piton.server;
 
+import dev.piton.server.observability.Meters;
 import dev.piton.api.Repository;
 import dev.piton.api.query.Queries;
 import dev.piton.server.http.Route;
@@ -14,4 +15,6 @@ public interface HostRoutes {
 
   /** Gets the host's own cache, and each that replaces it. Routes are also made for a warm-up. */
   default void useCache(Repository cache) {}
+
+  default void addMetrics(Meters meters) {}
 }

@@ -2,6 +2,8 @@ package dev.piton.cli.hosted;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.mount.MountCounters;
+import dev.piton.server.observability.Meters;
 import dev.piton.mount.MountService;
 import dev.piton.api.Repository;
 import dev.piton.api.query.Queries;
@@ -53,6 +55,15 @@ public final class HostedCommands implements HostRoutes {
   @Override
   public void useCache(Repository cache) {
     mounts.serveObjects(cache);
+  }
+
+  @Override
+  public void addMetrics(Meters meters) {
+    MountCounters counters = mounts.getCounters();
+    meters.addGauge("mount.nodes", "Inodes that the kernel caches for mounts", mounts::getNodeCount);
+    meters.addCounter("mount.requests", "FUSE requests", counters.requestCount()::doubleValue);
+    meters.addCounter("mount.misses", "FUSE requests that missed the cache", counters.missCount()::doubleValue);
+    meters.addCounter("mount.failures", "FUSE requests that failed with EIO", counters.failureCount()::doubleValue);
   }
 
   public static Set<String> getNames() {

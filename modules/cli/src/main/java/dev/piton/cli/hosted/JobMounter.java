@@ -14,22 +14,26 @@ import java.util.List;
 /** Mounts for the process at the other end of {@code socket}, whose target is {@code directory}. */
 record JobMounter(MountService service, SocketChannel socket, String directory) implements Mounter {
   @Override
-  public void attachMount(Changeset changeset, List<TreeValue> expectedValues, byte[] state) {
-    runRequest(() -> service.mountChangeset(socket, changeset, expectedValues, state));
+  public boolean attachMount(Changeset changeset, List<TreeValue> expectedValues, byte[] state) {
+    try {
+      return service.mountChangeset(socket, changeset, expectedValues, state);
+    } catch (MountException e) {
+      throw translateFailure(e);
+    }
   }
 
   @Override
   public void detachMount() {
-    runRequest(() -> service.unmountDirectory(socket));
+    try {
+      service.unmountDirectory(socket);
+    } catch (MountException e) {
+      throw translateFailure(e);
+    }
   }
 
-  private void runRequest(Runnable request) {
-    try {
-      request.run();
-    } catch (MountException e) {
-      throw e.isRefusal()
-          ? new CommandException(ExitCode.ERROR, directory + " " + e.getMessage(), e)
-          : HostedJob.createMountError(String.valueOf(e.getMessage()));
-    }
+  private CommandException translateFailure(MountException failure) {
+    return failure.isRefusal()
+        ? new CommandException(ExitCode.ERROR, directory + " " + failure.getMessage(), failure)
+        : HostedJob.createMountError(String.valueOf(failure.getMessage()));
   }
 }

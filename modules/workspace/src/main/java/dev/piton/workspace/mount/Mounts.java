@@ -2,6 +2,8 @@ package dev.piton.workspace.mount;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import dev.piton.api.PrefetchedTrees;
 import dev.piton.api.Repository;
 import dev.piton.api.Revision;
@@ -11,7 +13,6 @@ import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeValue;
 import dev.piton.workspace.checkout.CheckoutTarget;
 import dev.piton.workspace.files.Directory;
-import dev.piton.workspace.files.FileStatus;
 import dev.piton.workspace.state.Base;
 import dev.piton.workspace.state.LockedWorkspace;
 import dev.piton.workspace.state.WorkspaceException;
@@ -43,16 +44,10 @@ public final class Mounts {
     String name = getName(target);
     try (Directory parent = target.createParent()) {
       boolean isCreated = target.wasAbsent() && parent.createDirectory(name, 0777);
-      // The lock keeps out a checkout or another mount of the same directory.
-      try (LockedWorkspace directory = LockedWorkspace.lockChild(parent, name)) {
-        if (directory == null) {
-          throw new WorkspaceException(target.getPath() + " exists and is not a directory");
+      try {
+        while (!attachMount(parent, target, isCreated, () -> mounter.attachMount(changeset, expectedValues, state))) {
+          removeResumedMount(repository, parent, target, mounter);
         }
-        if (!isCreated && directory.isMount()) {
-          throw new WorkspaceException(
-              target.getPath() + " is a mount already; piton update moves it, and piton unmount removes it");
-        }
-        mounter.attachMount(changeset, expectedValues, state);
       } catch (RuntimeException e) {
         if (isCreated) {
           parent.discardEmptyDirectory(name);
@@ -63,16 +58,53 @@ public final class Mounts {
     return base;
   }
 
+  /** The lock keeps out a checkout or another mount of the same directory. */
+  private static boolean attachMount(
+      Directory parent, CheckoutTarget target, boolean isCreated, BooleanSupplier attachment) {
+    try (LockedWorkspace directory = LockedWorkspace.lockChild(parent, getName(target))) {
+      if (directory == null) {
+        throw new WorkspaceException(target.getPath() + " exists and is not a directory");
+      }
+      if (!isCreated && directory.isMount()) {
+        throw new WorkspaceException(
+            target.getPath() + " is a mount already; piton update moves it, and piton unmount removes it");
+      }
+      return attachment.getAsBoolean();
+    }
+  }
+
+  /** As in a checkout, local data is an error. It stays mounted, for its owner to land or discard. */
+  private static void removeResumedMount(
+      Repository repository, Directory parent, CheckoutTarget target, Mounter mounter) {
+    try (LockedWorkspace workspace = lockMount(parent, target)) {
+      String localData = LocalData.findLocalData(workspace, repository);
+      if (localData != null) {
+        throw new WorkspaceException(
+            target.getPath()
+                + " has the mount from before the reboot again, because that has "
+                + localData
+                + "; piton unmount --clean discards it");
+      }
+      mounter.detachMount();
+    }
+  }
+
+  private static LockedWorkspace lockMount(@Nullable Directory parent, CheckoutTarget target) {
+    LockedWorkspace workspace = parent == null ? null : LockedWorkspace.lockChild(parent, getName(target));
+    if (workspace != null && workspace.getRoot().getStatus().isMountRoot() && workspace.isMount()) {
+      return workspace;
+    }
+    if (workspace != null) {
+      workspace.close();
+    }
+    throw new WorkspaceException(target.getPath() + " is not a mount");
+  }
+
   /** Leaves the directory empty. Unless {@code discardsLocalData}, that data is an error. */
   public static void unmountDirectory(
       Repository repository, CheckoutTarget target, boolean discardsLocalData, Mounter mounter) {
     try (Directory parent = target.findParent();
-        LockedWorkspace workspace =
-            parent == null ? null : LockedWorkspace.lockChild(parent, getName(target))) {
-      FileStatus status = workspace == null ? null : workspace.getRoot().getStatus();
-      if (workspace == null || !requireNonNull(status).isMountRoot() || !workspace.isMount()) {
-        throw new WorkspaceException(target.getPath() + " is not a mount");
-      }
+        LockedWorkspace workspace = lockMount(parent, target)) {
       String localData = discardsLocalData ? null : LocalData.findLocalData(workspace, repository);
       if (localData != null) {
         throw new WorkspaceException(

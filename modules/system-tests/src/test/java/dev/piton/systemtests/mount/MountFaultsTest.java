@@ -1,0 +1,176 @@
+package dev.piton.systemtests.mount;
+
+import static dev.piton.systemtests.mount.JobContainer.UNPRIVILEGED_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piton.io.FileOperations;
+import dev.piton.systemtests.harness.Distribution;
+import dev.piton.systemtests.harness.Polling;
+import dev.piton.systemtests.harness.Processes;
+import dev.piton.systemtests.harness.RunningCommand;
+import dev.piton.systemtests.harness.Signal;
+import dev.piton.systemtests.harness.TestCluster;
+import dev.piton.systemtests.harness.TestCommand;
+import dev.piton.systemtests.harness.TestNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** A read of a mount gives the right bytes or EIO, whatever fails. */
+class MountFaultsTest {
+  @AutoClose
+  @SuppressWarnings("NullAway.Init")
+  private static TestCluster cluster;
+
+  @AutoClose private final JobContainer job = new JobContainer(cluster, UNPRIVILEGED_ID);
+  private final TestNode host = cluster.getFirstHost();
+  private final TestNode region = cluster.getNodes("region").getFirst();
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    JobContainer.assumeMountsAreAvailable();
+    cluster = TestCluster.start("--stores", 1, "--regions", 1, "--hosts", 1);
+  }
+
+  /** The host gets none of these objects before a job reads them. */
+  private String landBesideHost(Map<String, String> files) {
+    return cluster.getApi(region).landFiles("Add files", files);
+  }
+
+  private void startHost() {
+    cluster.startNode(host);
+    cluster.waitUntilReady(host);
+  }
+
+  private List<ProcessHandle> listHelperProcesses() {
+    return ProcessHandle.allProcesses()
+        .filter(process ->
+            process.info().commandLine().filter(line -> line.contains("piton-mount-helper") && line.endsWith(host.dataDirectory().toString())).isPresent())
+        .toList();
+  }
+
+  @Test
+  void readsSurviveKillsOfHostAndLossOfItsObjects() throws IOException {
+    Map<String, String> files = new TreeMap<>();
+    for (int index = 0; index < 3000; index++) {
+      files.put("kills/%02d/%04d".formatted(index / 100, index), ("file " + index + "\n").repeat(20));
+    }
+    landBesideHost(files);
+    job.runScript("piton mount src; echo edit >src/local");
+    // The reader drops each file's pages, so it always has requests in flight.
+    String script =
+        """
+        while [ ! -e done ]; do
+          for directory in src/kills/*; do cat "$directory"/*; done | cksum
+          python3 -c 'import glob, os
+        for path in glob.glob("src/kills/*/*"):
+            file = os.open(path, os.O_RDONLY); os.posix_fadvise(file, 0, 0, os.POSIX_FADV_DONTNEED); os.close(file)'
+        done
+        """;
+    String expected =
+        TestCommand.of("cksum").withInput(String.join("", files.values())).runSuccessfully().getStdout().strip();
+    try (RunningCommand reader = job.createCommand(script).start()) {
+      for (int kill = 0; kill < 3; kill++) {
+        Polling.waitUntil("requests", () -> cluster.getApi().readMetric("piton_mount_requests_total") > 1000);
+        cluster.stopNode(host, kill == 0 ? Signal.TERM : Signal.KILL);
+        if (kill == 2) {
+          FileOperations.deleteRecursively(host.dataDirectory());
+        }
+        startHost();
+      }
+      long passCount = reader.readStdout().lines().count();
+      Polling.waitUntil("two more passes", () -> reader.readStdout().lines().count() >= passCount + 2);
+      job.runScript("touch done");
+      assertThat(reader.waitForExit().assertExitCode(0).stderr()).isEmpty();
+      assertThat(reader.readStdout().lines()).containsOnly(expected);
+    }
+    assertThat(job.runScript("cat src/local; piton unmount src --clean")).isEqualTo("edit");
+  }
+
+  @Test
+  void missInOutageIsErrorWhileHitsContinue() {
+    landBesideHost(Map.of("outage/cached", "cached", "outage/large", "x".repeat(3 << 20), "unread/a/file", "text"));
+    job.runScript("piton mount src; piton cat outage/cached; ls src/outage/cached");
+    cluster.stopNode(host, Signal.KILL);
+    startHost();
+    Signal.STOP.sendTo(cluster.getProcess(region));
+    try (RunningCommand lookup = job.createCommand("stat src/unread/a/file").start();
+        RunningCommand read = job.createCommand("cat src/outage/large").start()) {
+      Polling.waitUntil("both misses", () -> cluster.getApi().readMetric("piton_mount_misses_total") >= 2);
+      assertThat(job.runScript("cat src/outage/cached")).isEqualTo("cached");
+      assertThat(lookup.waitForExit().stderr()).contains("Input/output error");
+      assertThat(read.waitForExit().stderr()).contains("Input/output error");
+      assertThat(read.readStdout()).isEmpty();
+    } finally {
+      Signal.CONT.sendTo(cluster.getProcess(region));
+    }
+    Polling.waitUntil(
+        "the reads to succeed",
+        () -> job.createCommand("cat src/unread/a/file src/outage/large | wc -c").run().getStdout().strip().equals("3145732"));
+  }
+
+  @Test
+  void pausedHostCausesErrorAndNoHang() {
+    landBesideHost(Map.of("paused/read", "read", "paused/unread", "unread"));
+    job.runScript("piton mount src; cat src/paused/read");
+    Signal.STOP.sendTo(cluster.getProcess(host));
+    try {
+      assertThat(job.runScript("cat src/paused/read")).isEqualTo("read");
+      assertThat(job.runFailingScript("cat src/paused/unread")).contains("Input/output error");
+    } finally {
+      Signal.CONT.sendTo(cluster.getProcess(host));
+    }
+    Polling.waitUntil(
+        "the read to succeed", () -> job.createCommand("cat src/paused/unread").run().getStdout().equals("unread"));
+  }
+
+  @Test
+  void helperExitsWithoutHostAndMounts() throws IOException {
+    landBesideHost(Map.of("exit", "text"));
+    job.runScript("piton mount src");
+    assertThat(listHelperProcesses()).isNotEmpty();
+    cluster.stopNode(host, Signal.KILL);
+    job.stop();
+    Polling.waitUntil("the helper to exit", () -> listHelperProcesses().isEmpty());
+    assertThat(JobContainer.getHelperDirectory(cluster).resolve("jobs")).isEmptyDirectory();
+
+    // A helper that was started by itself is used in place of the host's own.
+    Path program = Distribution.getHome().resolve("libexec/piton-mount-helper");
+    try (RunningCommand helper = TestCommand.of(program, host.dataDirectory()).start();
+        JobContainer other = new JobContainer(cluster, 0)) {
+      Polling.waitUntil("the helper to listen", () -> helper.readStdout().contains("ready"));
+      startHost();
+      assertThat(other.runScript("piton mount src >&2; cat src/exit; piton unmount src")).isEqualTo("text");
+      assertThat(cluster.getProcess(host).children().filter(listHelperProcesses()::contains)).isEmpty();
+    }
+  }
+
+  @Test
+  void mountWithEditsIsResumedAfterReboot() throws IOException {
+    landBesideHost(Map.of("reboot/directory/file", "old\n"));
+    job.runScript("piton mount edited; piton mount clean; cd edited/reboot; echo new >>directory/file; mv directory renamed");
+    String later = landBesideHost(Map.of("reboot/later", "text"));
+    // The helper dies first, so it sees no end of the mounts.
+    List<ProcessHandle> helpers = listHelperProcesses();
+    helpers.forEach(ProcessHandle::destroyForcibly);
+    helpers.forEach(Processes::waitForExit);
+    job.detachMounts("edited", "clean");
+    String bootId = Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip();
+    for (Path directory : FileOperations.listDirectory(JobContainer.getHelperDirectory(cluster).resolve("jobs"))) {
+      Path record = directory.resolve("record");
+      String text = Files.readSymbolicLink(record).toString().replace(bootId, "earlier");
+      Files.delete(record);
+      Files.createSymbolicLink(record, Path.of(text));
+    }
+    assertThat(job.runScript("piton mount clean")).isEqualTo(later);
+    assertThat(job.runFailingScript("piton mount edited")).contains("from before the reboot");
+    job.runScript("cd edited; test ! -e reboot/later; piton land -m Resumed");
+    assertThat(job.runScript("piton cat reboot/renamed/file")).isEqualTo("old\nnew");
+  }
+}

@@ -1,0 +1,194 @@
+package dev.piton.systemtests.mount;
+
+import static dev.piton.systemtests.mount.JobContainer.UNPRIVILEGED_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piton.io.FileOperations;
+import dev.piton.systemtests.harness.Polling;
+import dev.piton.systemtests.harness.TestCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Unprivileged jobs with mounts, each in its own namespaces. */
+class MountTest {
+  @AutoClose
+  @SuppressWarnings("NullAway.Init")
+  private static TestCluster cluster;
+
+  @AutoClose private final JobContainer job = new JobContainer(cluster, UNPRIVILEGED_ID);
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    JobContainer.assumeMountsAreAvailable();
+    cluster = TestCluster.start("--stores", 1, "--regions", 1, "--hosts", 1);
+    cluster.getApi().landFiles("Add a file", Map.of("README", "text"));
+  }
+
+  @Test
+  void jobBuildsEditsRenamesAndLandsWhileMergesLand() {
+    cluster
+        .getApi()
+        .landFiles(
+            "Add a program",
+            Map.of(
+                "app/.gitignore", "out\n",
+                "app/Makefile", "out: $(wildcard */*.c) ../lib/value.h\n\tcc -I../lib -o out $(wildcard */*.c)\n",
+                "app/src/main.c", "#include <stdio.h>\n#include \"value.h\"\nint main(void) { printf(\"a%d\", VALUE); }\n",
+                "lib/value.h", "#define VALUE 1\n"));
+    AtomicBoolean isDone = new AtomicBoolean();
+    CompletableFuture<Void> merges =
+        CompletableFuture.runAsync(() -> {
+          for (int index = 0; !isDone.get(); index++) {
+            cluster.getApi().landFiles("Merge", Map.of("merges/" + index % 50, "text" + index));
+          }
+        });
+    try {
+      assertThat(job.runScript("piton mount src app >id; cd src/app; make -s; ./out")).isEqualTo("a1");
+      cluster.getApi().landFiles("Raise the value", Map.of("lib/value.h", "#define VALUE 2\n"));
+      assertThat(job.runScript("cat src/lib/value.h")).isEqualTo("#define VALUE 1");
+      assertThat(job.runScript("cd src/app; piton update >&2; make -s; ./out")).isEqualTo("a2");
+      job.runScript("cd src/app; mv src source; sed -i s/a%d/b%d/ source/main.c; piton commit -m Rename");
+      assertThat(job.runScript("cd src/app; piton rebase >&2; make -s; ./out")).isEqualTo("b2");
+      job.runScript("cd src; piton land");
+    } finally {
+      isDone.set(true);
+      merges.join();
+    }
+    assertThat(job.runScript("piton cat app/source/main.c")).contains("b%d");
+    assertThat(job.runFailingScript("piton cat app/src/main.c")).contains("does not exist");
+    assertThat(job.runFailingScript("piton unmount src")).contains("the untracked file \"app/out\"");
+    assertThat(job.runScript("rm src/app/out; piton unmount src; ls -A src")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void randomOperationsHaveTheSameEffectAsInCheckout(int seed) {
+    Random random = new Random(seed);
+    String root = "random" + seed;
+    RandomOperations operations = new RandomOperations(random);
+    Map<String, String> files = new HashMap<>();
+    operations.createFiles().forEach((path, text) -> files.put(root + "/" + path, text));
+    cluster.getApi().landFiles("Add files", files);
+    for (int round = 0; round < 3; round++) {
+      // Each round's mount is a delta over an earlier one, with what the last round landed.
+      job.runScript("piton mount mounted; piton checkout plain --clean");
+      for (int step = 0; step < 2; step++) {
+        String script = operations.createScript(40);
+        String expected = job.runScript("cd plain/" + root + "\n" + script);
+        assertThat(job.runScript("cd mounted/" + root + "\n" + script)).isEqualTo(expected);
+        String report = "; piton status | tail -n +2; piton diff";
+        assertThat(job.runScript("cd mounted" + report)).isEqualTo(job.runScript("cd plain" + report));
+        String discard = "; piton discard " + root + "/" + operations.chooseName() + " >/dev/null 2>&1 || echo failed";
+        assertThat(job.runScript("cd mounted" + discard)).isEqualTo(job.runScript("cd plain" + discard));
+      }
+      job.runScript("cd mounted; piton land -m Round");
+      assertThat(job.runScript("cd mounted; piton diff")).isEmpty();
+      String listing = "; find . ! -type d -exec cksum {} + 2>/dev/null | sort";
+      assertThat(job.runScript("piton mount landed >&2; cd landed/" + root + listing))
+          .isEqualTo(job.runScript("cd plain/" + root + listing));
+      job.runScript("piton unmount landed; piton unmount mounted --clean");
+    }
+  }
+
+  @Test
+  void statusReadsOnlyChangedDirectories() {
+    Map<String, String> files = new HashMap<>();
+    for (int index = 0; index < 2000; index++) {
+      files.put("wide/%d/%d/%d".formatted(index / 200, index / 10, index), "text" + index);
+    }
+    cluster.getApi().landManyFiles("Add files", files);
+    job.runScript("piton mount src; echo edit >>src/wide/3/70/700");
+    double requestCount = cluster.getApi().readMetric("piton_mount_requests_total");
+    assertThat(job.runScript("cd src; piton status | tail -n +2")).matches("modified +wide/3/70/700");
+    assertThat(cluster.getApi().readMetric("piton_mount_requests_total") - requestCount).isLessThan(150);
+  }
+
+  @Test
+  void coldHostFetchesManyFilesInFewRequests() {
+    Map<String, String> files = new HashMap<>();
+    for (int index = 0; index < 3000; index++) {
+      files.put("cold/%d/%d/%d".formatted(index / 100, index / 4, index), "cold" + index + "\n");
+    }
+    cluster.getApi(cluster.getNodes("region").getFirst()).landManyFiles("Add files", files);
+    double requestCount = cluster.getApi().readMetric("piton_upstream_requests_total");
+    assertThat(job.runScript("piton mount src >&2; find src/cold -type f -exec cat {} + | sort -u | wc -l"))
+        .isEqualTo("3000");
+    assertThat(cluster.getApi().readMetric("piton_upstream_requests_total") - requestCount).isLessThan(150);
+  }
+
+  @Test
+  void refusalsMountNothingAndCreateNothing() {
+    assertThat(job.runFailingScript("PITON_TOKEN=a.b.c piton mount new/src")).contains("token");
+    assertThat(job.runFailingScript("piton mount new/src absent")).contains("does not exist");
+    assertThat(job.runFailingScript("PITON_URL=" + cluster.getFirstHost().url() + " piton mount new/src"))
+        .contains("mounts are unavailable", "piton checkout");
+    assertThat(job.runScript("test ! -e new; mkdir full; touch full/file; ln -s ../distribution link")).isEmpty();
+    assertThat(job.runFailingScript("piton mount full")).contains("is not empty");
+    assertThat(job.runFailingScript("piton mount full/file")).contains("is not a directory");
+    assertThat(job.runFailingScript("piton mount link")).contains("belongs to another user");
+    assertThat(job.runFailingScript("piton unmount full --clean")).contains("is not a mount");
+    assertThat(job.runScript("cat /proc/self/mountinfo")).doesNotContain("overlay piton");
+  }
+
+  @Test
+  void mountIsConfinedToItsJob() {
+    job.runScript("piton mount src; echo edit >>src/README");
+    assertThat(job.runScript("findmnt -no OPTIONS src")).contains("nosuid", "nodev");
+    assertThat(job.runScript("stat -c %u:%g:%a src/README")).isEqualTo("54321:54321:644");
+    assertThat(job.runFailingScript("cd ../cluster/data/*.mounts; test -r jobs")).isEmpty();
+    assertThat(job.runFailingScript("piton mount src")).contains("is a mount already");
+    assertThat(job.runFailingScript("piton checkout src --clean")).contains("is a mount");
+    assertThat(job.runFailingScript("piton unmount src")).contains("a local edit at \"README\"");
+    assertThat(job.getHome().resolve("src")).isEmptyDirectory();
+    try (JobContainer other = new JobContainer(cluster, UNPRIVILEGED_ID + 1)) {
+      assertThat(other.runScript("piton mount src >&2; stat -c %u src/README; cat src/README"))
+          .isEqualTo("54322\ntext");
+    }
+  }
+
+  @Test
+  void endOfContainerRemovesItsFiles() throws IOException {
+    job.runScript("piton mount src; cd src; for level in $(seq 300); do mkdir d; cd d; done; echo text >file; chmod 0 .");
+    Path helper = JobContainer.getHelperDirectory(cluster);
+    assertThat(FileOperations.listDirectory(helper.resolve("jobs"))).isNotEmpty();
+    job.stop();
+    for (String name : List.of("jobs", "trash", "saved")) {
+      Polling.waitUntil(name + " to be empty", () -> FileOperations.listDirectory(helper.resolve(name)).isEmpty());
+    }
+  }
+
+  @Test
+  void kernelForgetsOldViewsWhileTheirMountsStayRight() {
+    Map<String, String> files = new HashMap<>();
+    for (int index = 0; index < 20; index++) {
+      files.put("views/" + index + "/file", "first");
+    }
+    cluster.getApi().landFiles("Add files", files);
+    job.runScript("piton mount oldest; cat oldest/views/0/file");
+    double[] nodeCounts = new double[2];
+    for (int round = 0; round < 2; round++) {
+      for (int index = 0; index < 20; index++) {
+        String text = "version" + round + "." + index;
+        files.replaceAll((_, _) -> text);
+        cluster.getApi().landFiles("Edit files", files);
+        assertThat(job.runScript("piton mount src >&2; cat src/views/*/file; piton unmount src"))
+            .isEqualTo(text.repeat(20));
+      }
+      nodeCounts[round] = cluster.getApi().readMetric("piton_mount_nodes");
+    }
+    // Each view has 42 nodes.
+    assertThat(nodeCounts[1]).isLessThan(nodeCounts[0] + 200);
+    assertThat(job.runScript("cat oldest/views/*/file")).isEqualTo("first".repeat(20));
+  }
+}
