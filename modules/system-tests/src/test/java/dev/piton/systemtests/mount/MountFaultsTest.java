@@ -77,7 +77,7 @@ class MountFaultsTest {
         TestCommand.of("cksum").withInput(String.join("", files.values())).runSuccessfully().getStdout().strip();
     try (RunningCommand reader = job.createCommand(script).start()) {
       for (int kill = 0; kill < 3; kill++) {
-        Polling.waitUntil("requests", () -> cluster.getApi().readMetric("piton_mount_requests_total") > 1000);
+        Polling.waitUntil("requests", () -> cluster.getApi().readMetric("mount_requests_total") > 1000);
         cluster.stopNode(host, kill == 0 ? Signal.TERM : Signal.KILL);
         if (kill == 2) {
           FileOperations.deleteRecursively(host.dataDirectory());
@@ -102,7 +102,7 @@ class MountFaultsTest {
     Signal.STOP.sendTo(cluster.getProcess(region));
     try (RunningCommand lookup = job.createCommand("stat src/unread/a/file").start();
         RunningCommand read = job.createCommand("cat src/outage/large").start()) {
-      Polling.waitUntil("both misses", () -> cluster.getApi().readMetric("piton_mount_misses_total") >= 2);
+      Polling.waitUntil("both misses", () -> cluster.getApi().readMetric("mount_misses_total") >= 2);
       assertThat(job.runScript("cat src/outage/cached")).isEqualTo("cached");
       assertThat(lookup.waitForExit().stderr()).contains("Input/output error");
       assertThat(read.waitForExit().stderr()).contains("Input/output error");

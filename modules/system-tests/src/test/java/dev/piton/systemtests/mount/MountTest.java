@@ -109,9 +109,9 @@ class MountTest {
     }
     cluster.getApi().landManyFiles("Add files", files);
     job.runScript("piton mount src; echo edit >>src/wide/3/70/700");
-    double requestCount = cluster.getApi().readMetric("piton_mount_requests_total");
+    double requestCount = cluster.getApi().readMetric("mount_requests_total");
     assertThat(job.runScript("cd src; piton status | tail -n +2")).matches("modified +wide/3/70/700");
-    assertThat(cluster.getApi().readMetric("piton_mount_requests_total") - requestCount).isLessThan(150);
+    assertThat(cluster.getApi().readMetric("mount_requests_total") - requestCount).isBetween(1.0, 150.0);
   }
 
   @Test
@@ -121,10 +121,10 @@ class MountTest {
       files.put("cold/%d/%d/%d".formatted(index / 100, index / 4, index), "cold" + index + "\n");
     }
     cluster.getApi(cluster.getNodes("region").getFirst()).landManyFiles("Add files", files);
-    double requestCount = cluster.getApi().readMetric("piton_upstream_requests_total");
+    double requestCount = cluster.getApi().readMetric("upstream_requests_total");
     assertThat(job.runScript("piton mount src >&2; find src/cold -type f -exec cat {} + | sort -u | wc -l"))
         .isEqualTo("3000");
-    assertThat(cluster.getApi().readMetric("piton_upstream_requests_total") - requestCount).isLessThan(150);
+    assertThat(cluster.getApi().readMetric("upstream_requests_total") - requestCount).isBetween(1.0, 150.0);
   }
 
   @Test
@@ -185,10 +185,10 @@ class MountTest {
         assertThat(job.runScript("piton mount src >&2; cat src/views/*/file; piton unmount src"))
             .isEqualTo(text.repeat(20));
       }
-      nodeCounts[round] = cluster.getApi().readMetric("piton_mount_nodes");
+      nodeCounts[round] = cluster.getApi().readMetric("mount_nodes");
     }
     // Each view has 42 nodes.
-    assertThat(nodeCounts[1]).isLessThan(nodeCounts[0] + 200);
+    assertThat(nodeCounts[1]).isBetween(42.0, nodeCounts[0] + 200);
     assertThat(job.runScript("cat oldest/views/*/file")).isEqualTo("first".repeat(20));
   }
 }
