@@ -1,9 +1,9 @@
 package dev.piton.cluster;
 
-import dev.piton.config.Role;
 import dev.piton.config.ConfigException;
 import dev.piton.config.NodeConfig;
 import dev.piton.config.NodeConfigFile;
+import dev.piton.config.Role;
 import dev.piton.io.FileOperations;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -121,7 +121,8 @@ public record Deployment(List<NodeUpdate> nodes, List<String> removedNodes) {
         directory.path().resolve(unitName), SystemdUnit.format(file, node));
     if (node.role() == Role.HOST) {
       NodeProvisioner.writeIfChanged(
-          directory.path().resolve(MountHelperUnit.getFileName(node)), MountHelperUnit.format(file, node));
+          directory.path().resolve(MountHelperUnit.getFileName(node)),
+          MountHelperUnit.format(file, node));
     }
     NodeConfig oldConfig = oldFiles.parseConfig(directory);
     List<Path> writtenFiles =

@@ -66,7 +66,8 @@ class DeploymentTest {
     deployNodes(NODES, false);
     assertThat(getNodePath("host-0").resolve("piton-host-0-mounts.service"))
         .content()
-        .contains("/libexec/piton-mount-helper\" \"" + readConfig("host-0").dataDirectory() + "\"\n")
+        .contains(
+            "/libexec/piton-mount-helper\" \"" + readConfig("host-0").dataDirectory() + "\"\n")
         .doesNotContain("User=");
   }
 

@@ -19,7 +19,8 @@ public final class MountStamp {
   /** Returns whether {@code changedNanos} is the stamp of {@code value}. */
   public static boolean matchesValue(long changedNanos, TreeValue value) {
     return switch (value) {
-      case TreeValue.File file -> changedNanos == computeNanos(file.mode(), file.blob().id().digest());
+      case TreeValue.File file ->
+          changedNanos == computeNanos(file.mode(), file.blob().id().digest());
       case TreeValue.Directory directory ->
           changedNanos == computeNanos(FileMode.DIRECTORY, directory.id().digest());
       case TreeValue.Submodule _ ->

@@ -75,7 +75,8 @@ final class FuseHandler {
     }
   }
 
-  private void lookUpChild(FuseRequest request, Node parent, TreeFileSystem files, FuseReply reply) {
+  private void lookUpChild(
+      FuseRequest request, Node parent, TreeFileSystem files, FuseReply reply) {
     String name = request.findName();
     Node child = null;
     if (name != null && request.nodeId() == Node.ROOT_ID) {

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 /** Encodes one message to the kernel at a time, as {@code linux/fuse.h} does. Not thread-safe. */
 final class FuseReply {
   /** A constant time in the past. The ZIP format cannot store one before 1980. */
-  private static final long MODIFIED_SECONDS = Instant.parse("2020-01-01T00:00:00Z").getEpochSecond();
+  private static final long MODIFIED_SECONDS =
+      Instant.parse("2020-01-01T00:00:00Z").getEpochSecond();
 
   private static final int HEADER_BYTES = 16;
   private static final int ENTRY_BYTES = 128;
@@ -67,9 +68,18 @@ final class FuseReply {
     }
     long flags =
         offeredFlags
-            & (ASYNC_READ | DO_READDIRPLUS | PARALLEL_DIROPS | CACHE_SYMLINKS | INIT_EXT | ALLOW_IDMAP);
+            & (ASYNC_READ
+                | DO_READDIRPLUS
+                | PARALLEL_DIROPS
+                | CACHE_SYMLINKS
+                | INIT_EXT
+                | ALLOW_IDMAP);
     int maxReadaheadBytes = offer.getInt(8);
-    buffer.putInt(MAJOR_VERSION).putInt(MINOR_VERSION).putInt(maxReadaheadBytes).putInt((int) flags);
+    buffer
+        .putInt(MAJOR_VERSION)
+        .putInt(MINOR_VERSION)
+        .putInt(maxReadaheadBytes)
+        .putInt((int) flags);
     buffer.putShort(MAX_BACKGROUND_REQUEST_COUNT).putShort(MAX_BACKGROUND_REQUEST_COUNT);
     // max_write, time_gran, max_pages with map_alignment, and flags2.
     buffer.putInt(BLOCK_BYTES).putInt(1).putInt(0).putInt((int) (flags >>> Integer.SIZE));
@@ -99,12 +109,17 @@ final class FuseReply {
     appendStatus(node);
   }
 
-  /** Appends a {@code fuse_attr}. Root owns everything, which an idmapped layer shows as the job's. */
+  /**
+   * Appends a {@code fuse_attr}. Root owns everything, which an idmapped layer shows as the job's.
+   */
   private void appendStatus(Node node) {
     long sizeBytes = node.isDirectory() ? BLOCK_BYTES : node.sizeBytes();
     long changedNanos = node.getChangedNanos();
     buffer.putLong(node.getInodeNumber()).putLong(sizeBytes).putLong(Math.ceilDiv(sizeBytes, 512));
-    buffer.putLong(MODIFIED_SECONDS).putLong(MODIFIED_SECONDS).putLong(changedNanos / NANOS_PER_SECOND);
+    buffer
+        .putLong(MODIFIED_SECONDS)
+        .putLong(MODIFIED_SECONDS)
+        .putLong(changedNanos / NANOS_PER_SECOND);
     buffer.putInt(0).putInt(0).putInt((int) (changedNanos % NANOS_PER_SECOND));
     // mode, nlink, uid, gid, rdev, blksize and flags. One link of a directory means "unknown".
     buffer.putInt(node.type().unixMode).putInt(1).putInt(0).putInt(0).putInt(0);

@@ -37,10 +37,10 @@ record FuseRequest(int opcode, long unique, long nodeId, ByteBuffer body) {
 
   /** Returns the name of a {@link #LOOKUP}, or null if it is not UTF-8, which no tree can hold. */
   @Nullable String findName() {
-    int length = body.capacity() - 1;
-    String name = new String(body.array(), 0, length, UTF_8);
-    byte[] encoded = name.getBytes(UTF_8);
-    return Arrays.equals(encoded, 0, encoded.length, body.array(), 0, length) ? name : null;
+    byte[] bytes = new byte[body.capacity() - 1];
+    body.get(0, bytes);
+    String name = new String(bytes, UTF_8);
+    return Arrays.equals(name.getBytes(UTF_8), bytes) ? name : null;
   }
 
   /** Returns the offset in a {@code fuse_read_in}. */

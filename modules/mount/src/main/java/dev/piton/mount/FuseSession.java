@@ -35,15 +35,14 @@ final class FuseSession {
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
   private static final int REQUEST_BUFFER_BYTES = 64 << 10;
   private static final int USUAL_MAX_READ_BYTES = 128 << 10;
-  private static final int READER_COUNT = Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8);
+  private static final int READER_COUNT =
+      Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8);
 
   /** What a session reads from. It changes when the host drops its cache after a restore. */
   record Source(TreeFileSystem files, Prefetcher prefetcher) {}
 
   /** Fails a read at its first need of the upstream, as admission control may. */
   private static final class CacheOnlyContext implements RequestContext {
-    private static final PitonException MISS = PitonException.overloaded("a read missed the cache");
-
     @Override
     public Deadline getDeadline() {
       return Deadline.after(TIMEOUT);
@@ -51,7 +50,7 @@ final class FuseSession {
 
     @Override
     public void beginUpstreamWork() {
-      throw MISS;
+      throw PitonException.overloaded("a read missed the cache");
     }
   }
 
@@ -79,7 +78,9 @@ final class FuseSession {
       Thread.ofPlatform()
           .name("fuse-" + index)
           .daemon()
-          .start(() -> ScopedValue.where(RequestContext.CURRENT, new CacheOnlyContext()).run(this::readRequests));
+          .start(() ->
+              ScopedValue.where(RequestContext.CURRENT, new CacheOnlyContext())
+                  .run(this::readRequests));
     }
   }
 

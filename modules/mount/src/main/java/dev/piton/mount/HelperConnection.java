@@ -62,7 +62,9 @@ final class HelperConnection implements AutoCloseable {
   /** {@code path} may be longer than a socket's address, since it is reached by a descriptor. */
   static HelperConnection connect(Path path) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
-      int file = Libc.OPEN.invokeChecked(arena.allocateFrom(path.toString()).address(), O_PATH | O_CLOEXEC, 0);
+      int file =
+          Libc.OPEN.invokeChecked(
+              arena.allocateFrom(path.toString()).address(), O_PATH | O_CLOEXEC, 0);
       try {
         HelperConnection connection =
             new HelperConnection(Libc.SOCKET.invokeChecked(AF_UNIX, SOCK_SEQPACKET | O_CLOEXEC, 0));
@@ -77,7 +79,8 @@ final class HelperConnection implements AutoCloseable {
   private void connectOrClose(Arena arena, String path) throws IOException {
     MemorySegment timeout = arena.allocateFrom(JAVA_LONG, TIMEOUT_SECONDS, 0);
     for (int option : List.of(SO_RCVTIMEO, SO_SNDTIMEO)) {
-      var _ = Libc.SETSOCKOPT.invoke(socket, SOL_SOCKET, option, timeout.address(), timeout.byteSize());
+      var _ =
+          Libc.SETSOCKOPT.invoke(socket, SOL_SOCKET, option, timeout.address(), timeout.byteSize());
     }
     MemorySegment address = arena.allocate(SOCKADDR_UN_BYTES, Short.BYTES);
     address.set(JAVA_SHORT, 0, AF_UNIX);
@@ -95,15 +98,15 @@ final class HelperConnection implements AutoCloseable {
    *
    * @throws MountException if the helper reports a failure
    */
-  Reply sendRequest(int type, List<View> layers, byte[] state, int descriptor)
-      throws IOException {
+  Reply sendRequest(int type, List<View> layers, byte[] state, int descriptor) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment request = arena.allocate(REQUEST_BYTES, Integer.BYTES);
       request.set(JAVA_INT, 0, PROTOCOL_VERSION);
       request.set(JAVA_INT, 4, type);
       request.set(JAVA_INT, 8, state.length);
       for (int index = 0; index < layers.size(); index++) {
-        request.setString(LAYERS_OFFSET + (long) index * LAYER_NAME_BYTES, layers.get(index).getName());
+        request.setString(
+            LAYERS_OFFSET + (long) index * LAYER_NAME_BYTES, layers.get(index).getName());
       }
       MemorySegment.copy(state, 0, request, JAVA_BYTE, STATE_OFFSET, state.length);
       MemorySegment control = MemorySegment.NULL;

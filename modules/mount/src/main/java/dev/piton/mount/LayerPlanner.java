@@ -10,9 +10,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the layers of each mount: a delta view over a base that earlier jobs have used. The kernel
- * then has the base's directories cached, and asks only about those that differ. Any base gives the
- * right files. Thread-safe.
+ * Chooses the layers of each mount: a delta view over a base that earlier jobs have used. The
+ * kernel then has the base's directories cached, and asks only about those that differ. Any base
+ * gives the right files. Thread-safe.
  */
 final class LayerPlanner {
   /** At 40,000 merges a day, a base serves for 36 minutes. */

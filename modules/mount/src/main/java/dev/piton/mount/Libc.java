@@ -68,7 +68,8 @@ enum Libc {
     MemorySegment function = MemorySegment.ofAddress(address);
     try {
       while (true) {
-        int result = (int) DOWNCALL.invokeExact(function, state, first, second, third, fourth, fifth);
+        int result =
+            (int) DOWNCALL.invokeExact(function, state, first, second, third, fourth, fifth);
         if (result >= 0) {
           return result;
         }

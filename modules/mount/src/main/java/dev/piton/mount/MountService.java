@@ -3,8 +3,6 @@ package dev.piton.mount;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import java.util.concurrent.atomic.LongAdder;
-import java.util.concurrent.Callable;
 import dev.piton.api.Deadline;
 import dev.piton.api.ObjectSource;
 import dev.piton.model.Changeset;
@@ -16,8 +14,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,7 +35,8 @@ public final class MountService {
   private final Path dataDirectory;
   private final Path helperProgram;
   private final Path helperSocket;
-  private final MountCounters counters = new MountCounters(new LongAdder(), new LongAdder(), new LongAdder());
+  private final MountCounters counters =
+      new MountCounters(new LongAdder(), new LongAdder(), new LongAdder());
 
   /** Native calls block their thread, which therefore must not carry virtual ones. */
   private final ExecutorService executor =
@@ -44,7 +45,9 @@ public final class MountService {
   private volatile FuseSession.@Nullable Source source;
   private volatile LayerPlanner planner = new LayerPlanner(this::dropView);
 
-  /** That of the current helper. One of a helper that has ended serves its mounts until they end. */
+  /**
+   * That of the current helper. One of a helper that has ended serves its mounts until they end.
+   */
   private volatile @Nullable FuseSession session;
 
   public MountService(Path dataDirectory, Path helperProgram) {
@@ -70,7 +73,10 @@ public final class MountService {
    * @return false if what that directory held before a reboot is mounted instead
    */
   public boolean mountChangeset(
-      SocketChannel job, Changeset changeset, List<TreeValue> expectedValues, byte[] workspaceState) {
+      SocketChannel job,
+      Changeset changeset,
+      List<TreeValue> expectedValues,
+      byte[] workspaceState) {
     HelperConnection.Reply reply =
         callHelper(HelperConnection.MOUNT, job, planner.planLayers(changeset), workspaceState);
     getSource().prefetcher().startFetch(expectedValues);
@@ -96,7 +102,8 @@ public final class MountService {
     return requireNonNull(source, "the host has no cache yet");
   }
 
-  private HelperConnection.Reply callHelper(int type, SocketChannel job, List<View> layers, byte[] state) {
+  private HelperConnection.Reply callHelper(
+      int type, SocketChannel job, List<View> layers, byte[] state) {
     Callable<HelperConnection.Reply> call =
         () -> {
           try (HelperConnection connection = connectWithSession()) {
@@ -161,8 +168,10 @@ public final class MountService {
 
   private void attachDevice(HelperConnection connection) throws IOException {
     List<Integer> descriptors =
-        connection.sendRequest(
-            HelperConnection.SERVE, List.of(), new byte[0], HelperConnection.NO_DESCRIPTOR).descriptors();
+        connection
+            .sendRequest(
+                HelperConnection.SERVE, List.of(), new byte[0], HelperConnection.NO_DESCRIPTOR)
+            .descriptors();
     int device = descriptors.get(0);
     NodeTable nodes;
     try {
@@ -216,7 +225,8 @@ public final class MountService {
     try (BufferedReader output = helper.inputReader(UTF_8)) {
       String line = output.readLine();
       if (!"ready".equals(line)) {
-        throw MountException.ofUnavailability(line == null ? "the mount helper exited" : line, null);
+        throw MountException.ofUnavailability(
+            line == null ? "the mount helper exited" : line, null);
       }
     }
   }

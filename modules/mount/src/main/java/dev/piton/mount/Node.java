@@ -84,10 +84,14 @@ record Node(
 
   BlobRef getBlob() {
     return new BlobRef(
-        new BlobId(content), sizeBytes, secondContent == null ? null : new ManifestId(secondContent));
+        new BlobId(content),
+        sizeBytes,
+        secondContent == null ? null : new ManifestId(secondContent));
   }
 
-  /** Unlike a node id, it survives the inode's eviction. overlayfs needs the top bits for itself. */
+  /**
+   * Unlike a node id, it survives the inode's eviction. overlayfs needs the top bits for itself.
+   */
   long getInodeNumber() {
     return (path.high() + content.word1() + type.unixMode) >>> 4 | 2;
   }

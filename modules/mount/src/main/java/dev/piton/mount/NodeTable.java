@@ -4,7 +4,6 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import java.util.concurrent.ThreadLocalRandom;
 import dev.piton.model.Digest;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -14,6 +13,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,7 +63,9 @@ final class NodeTable {
     int version = slots.get(JAVA_INT, HEADER_VERSION);
     if (version != 0 && version != VERSION) {
       throw new IOException(
-          "the node table has version=" + version + " of another release; restart the mount helper");
+          "the node table has version="
+              + version
+              + " of another release; restart the mount helper");
     }
     slots.set(JAVA_INT, HEADER_VERSION, VERSION);
     rebuildChains();
@@ -74,14 +76,16 @@ final class NodeTable {
     try (FileChannel channel =
         FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
       long sizeBytes = (long) SLOT_BYTES * MAX_SLOT_COUNT;
-      return new NodeTable(channel.map(FileChannel.MapMode.READ_WRITE, 0, sizeBytes, Arena.ofAuto()));
+      return new NodeTable(
+          channel.map(FileChannel.MapMode.READ_WRITE, 0, sizeBytes, Arena.ofAuto()));
     }
   }
 
   private void rebuildChains() {
     int lastIndex = slots.get(JAVA_INT, HEADER_LAST_INDEX);
     buckets =
-        new int[Math.clamp(2L * Integer.highestOneBit(lastIndex), MIN_BUCKET_COUNT, MAX_BUCKET_COUNT)];
+        new int
+            [Math.clamp(2L * Integer.highestOneBit(lastIndex), MIN_BUCKET_COUNT, MAX_BUCKET_COUNT)];
     firstFreeIndex = 0;
     nodeCount = 0;
     for (int index = lastIndex; index > 0; index--) {
@@ -207,7 +211,9 @@ final class NodeTable {
     setLong(index, PARENT_ID, node.parentId());
     slots.set(JAVA_BYTE, getOffset(index, TYPE), (byte) TYPES.indexOf(node.type()));
     slots.set(
-        JAVA_BYTE, getOffset(index, HAS_SECOND_CONTENT), (byte) (node.secondContent() == null ? 0 : 1));
+        JAVA_BYTE,
+        getOffset(index, HAS_SECOND_CONTENT),
+        (byte) (node.secondContent() == null ? 0 : 1));
   }
 
   private Node readNode(int index) {

@@ -163,7 +163,11 @@ final class Prefetcher {
           if (estimateCost(directory) <= MAX_FETCH_BYTES) {
             wants.add(createWalk(directory.id()));
           } else {
-            objects.readTree(directory.id()).members().reversed().forEach(member -> pending.addFirst(member.value()));
+            objects
+                .readTree(directory.id())
+                .members()
+                .reversed()
+                .forEach(member -> pending.addFirst(member.value()));
           }
         }
         // A large file has its own readahead.

@@ -6,8 +6,9 @@ import java.nio.channels.ClosedChannelException;
 import java.nio.channels.SocketChannel;
 
 /**
- * Gets the descriptor of a socket, for which Java has no API. The runtime is bundled, so its classes
- * are known. {@code --add-opens} would do instead, but a JVM then loads no linked AOT cache.
+ * Gets the descriptor of a socket, for which Java has no API. The runtime is bundled, so its
+ * classes are known. {@code --add-opens} would do instead, but a JVM then loads no linked AOT
+ * cache.
  */
 final class SocketDescriptors {
   private SocketDescriptors() {}
@@ -31,7 +32,8 @@ final class SocketDescriptors {
       Object unsafe = instance.get(null);
       Field field = channel.getClass().getDeclaredField("fdVal");
       Object offset = type.getMethod("objectFieldOffset", Field.class).invoke(unsafe, field);
-      return (Integer) type.getMethod("getInt", Object.class, long.class).invoke(unsafe, channel, offset);
+      return (Integer)
+          type.getMethod("getInt", Object.class, long.class).invoke(unsafe, channel, offset);
     } catch (ReflectiveOperationException e) {
       throw new IOException("this runtime hides the descriptor of a socket", e);
     }

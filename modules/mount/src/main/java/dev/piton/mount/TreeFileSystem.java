@@ -46,7 +46,9 @@ final class TreeFileSystem {
     this.objects = objects;
   }
 
-  /** Returns null if {@code directory}, whose id is {@code directoryId}, certainly lacks the name. */
+  /**
+   * Returns null if {@code directory}, whose id is {@code directoryId}, certainly lacks the name.
+   */
   @Nullable Node findChild(long directoryId, Node directory, String name) {
     TreeValue value = objects.findEntry(readTree(directory.getTree()), name);
     TreeValue baseValue = objects.findEntry(readTree(directory.findBaseTree()), name);
@@ -77,7 +79,9 @@ final class TreeFileSystem {
     }
   }
 
-  /** Visits the entries from {@code fromOffset}, except in the shards that {@code other} has too. */
+  /**
+   * Visits the entries from {@code fromOffset}, except in the shards that {@code other} has too.
+   */
   private boolean visitEntries(
       Tree tree, long firstOffset, long fromOffset, Tree other, EntryVisitor visitor) {
     long offset = firstOffset;
@@ -89,7 +93,8 @@ final class TreeFileSystem {
                 case Tree.Entry entry -> visitor.visitEntry(entry, nextOffset);
                 case Tree.Shard shard ->
                     hasShard(other, shard)
-                        || visitEntries(readTree(shard.value().id()), offset, fromOffset, other, visitor);
+                        || visitEntries(
+                            readTree(shard.value().id()), offset, fromOffset, other, visitor);
               };
       if (!continues) {
         return false;
@@ -112,7 +117,11 @@ final class TreeFileSystem {
 
   /** Returns null if the layer below shows the name rightly. */
   private @Nullable Node createChild(
-      long parentId, Node parent, String name, @Nullable TreeValue value, @Nullable TreeValue baseValue) {
+      long parentId,
+      Node parent,
+      String name,
+      @Nullable TreeValue value,
+      @Nullable TreeValue baseValue) {
     if (value == null) {
       return baseValue == null ? null : createWhiteout(parentId, parent, name);
     }
@@ -123,12 +132,18 @@ final class TreeFileSystem {
     if (value instanceof TreeValue.File file) {
       BlobRef blob = file.blob();
       Digest manifest = blob.manifest() == null ? null : blob.manifest().digest();
-      return new Node(getType(file), path, blob.id().digest(), manifest, blob.sizeBytes(), parentId);
+      return new Node(
+          getType(file), path, blob.id().digest(), manifest, blob.sizeBytes(), parentId);
     }
     TreeId tree = value instanceof TreeValue.Directory directory ? directory.id() : Tree.EMPTY_ID;
     Digest baseTree = baseValue instanceof TreeValue.Directory base ? base.id().digest() : null;
     return new Node(
-        Node.Type.DIRECTORY, path, tree.digest(), baseTree, Prefetcher.estimateCost(value), parentId);
+        Node.Type.DIRECTORY,
+        path,
+        tree.digest(),
+        baseTree,
+        Prefetcher.estimateCost(value),
+        parentId);
   }
 
   private static Node createWhiteout(long parentId, Node parent, String name) {

@@ -67,14 +67,19 @@ class TreeFileSystemTest {
         builder.append("/n").append(random.nextInt(4));
       }
       String path = random.nextBoolean() ? "wide/" + random.nextInt(1000) : builder.toString();
-      contents.keySet().removeIf(other -> (other + "/").startsWith(path + "/") || path.startsWith(other + "/"));
+      contents
+          .keySet()
+          .removeIf(other -> (other + "/").startsWith(path + "/") || path.startsWith(other + "/"));
       if (random.nextInt(4) > 0) {
         contents.put(path, "v" + random.nextInt(3));
       }
     }
     contents.put("version", Long.toString(random.nextLong()));
     List<FileEdit> edits = new ArrayList<>();
-    before.keySet().stream().filter(path -> !contents.containsKey(path)).map(FileEdit::deleteFile).forEach(edits::add);
+    before.keySet().stream()
+        .filter(path -> !contents.containsKey(path))
+        .map(FileEdit::deleteFile)
+        .forEach(edits::add);
     contents.forEach((path, text) -> {
       if (!text.equals(before.get(path))) {
         edits.add(FileEdit.writeText(path, text));
@@ -84,7 +89,8 @@ class TreeFileSystemTest {
   }
 
   /** Merges two layers by the rules of overlayfs. */
-  private void collectOverlay(Node upper, @Nullable Node lower, String prefix, Map<String, String> output) {
+  private void collectOverlay(
+      Node upper, @Nullable Node lower, String prefix, Map<String, String> output) {
     Map<String, Node> lowerChildren = lower == null ? Map.of() : listInPages(lower);
     Map<String, Node> upperChildren = listInPages(upper);
     Map<String, Node> children = new TreeMap<>(lowerChildren);
@@ -93,7 +99,11 @@ class TreeFileSystemTest {
       assertThat(files.findChild(2, upper, name)).isEqualTo(upperChildren.get(name));
       Node below = upperChildren.containsKey(name) ? lowerChildren.get(name) : null;
       if (child.isDirectory()) {
-        collectOverlay(child, below != null && below.isDirectory() ? below : null, prefix + name + "/", output);
+        collectOverlay(
+            child,
+            below != null && below.isDirectory() ? below : null,
+            prefix + name + "/",
+            output);
       } else if (child.type() != Node.Type.WHITEOUT) {
         output.put(prefix + name, new String(readBytes(child.getBlob(), 0, 100), UTF_8));
       }
@@ -129,13 +139,15 @@ class TreeFileSystemTest {
     Random random = new Random(1);
     byte[] content = new byte[3 * Manifest.CHUNK_BYTES + 5];
     random.nextBytes(content);
-    repository.landFiles(new FileEdit.Write(RepositoryPath.of("large"), new FileEdit.Inline(content), null, null));
+    repository.landFiles(
+        new FileEdit.Write(RepositoryPath.of("large"), new FileEdit.Inline(content), null, null));
     BlobRef blob = findFile("large").getBlob();
     for (int attempt = 0; attempt < 100; attempt++) {
       int offset = random.nextInt(content.length);
       int length = random.nextInt(1 << 19);
       assertThat(readBytes(blob, offset, length))
-          .isEqualTo(Arrays.copyOfRange(content, offset, Math.min(content.length, offset + length)));
+          .isEqualTo(
+              Arrays.copyOfRange(content, offset, Math.min(content.length, offset + length)));
     }
     assertThat(readBytes(blob, content.length + 1L, 10)).isEmpty();
   }
@@ -144,13 +156,18 @@ class TreeFileSystemTest {
   void symlinkWithInvalidTargetIsRegularFile() {
     repository.importFiles(
         "links",
-        Map.of("valid", "a", "empty", "", "nul", "a\0b", "long", "a".repeat(4096)).entrySet().stream()
+        Map.of("valid", "a", "empty", "", "nul", "a\0b", "long", "a".repeat(4096))
+            .entrySet()
+            .stream()
             .map(link ->
                 new FileChange(
-                    RepositoryPath.of(link.getKey()), repository.storeFile(FileMode.SYMLINK, link.getValue()), null))
+                    RepositoryPath.of(link.getKey()),
+                    repository.storeFile(FileMode.SYMLINK, link.getValue()),
+                    null))
             .toList());
     assertThat(findFile("valid").type()).isEqualTo(Node.Type.SYMLINK);
-    assertThat(List.of("empty", "nul", "long")).allMatch(name -> findFile(name).type() == Node.Type.FILE);
+    assertThat(List.of("empty", "nul", "long"))
+        .allMatch(name -> findFile(name).type() == Node.Type.FILE);
   }
 
   @Test

@@ -1,9 +1,9 @@
 package dev.piton.server;
 
-import dev.piton.server.observability.Meters;
 import dev.piton.api.Repository;
 import dev.piton.api.query.Queries;
 import dev.piton.server.http.Route;
+import dev.piton.server.observability.Meters;
 import java.util.List;
 
 /** Further endpoints of a host cache, for the jobs of its machine. */

@@ -1,11 +1,11 @@
 package dev.piton.cli.dispatch;
 
-import dev.piton.cli.mount.MountCommand;
-import dev.piton.cli.mount.UnmountCommand;
 import dev.piton.cli.framework.JobArguments;
 import dev.piton.cli.framework.JobCommand;
 import dev.piton.cli.git.ExportCommand;
 import dev.piton.cli.git.ImportCommand;
+import dev.piton.cli.mount.MountCommand;
+import dev.piton.cli.mount.UnmountCommand;
 import dev.piton.cli.operations.BackupCommand;
 import dev.piton.cli.operations.ClusterCommand;
 import dev.piton.cli.operations.DeployCommand;

@@ -97,7 +97,8 @@ public final class CommandRunner {
         invocation.getStdout().printLine("piton " + getVersion());
       } else {
         if (selected.getCommand() instanceof ServeCommand serve) {
-          serve.setHostRoutes(mounts -> new HostedCommands(new CommandRunner()::runCommand, mounts));
+          serve.setHostRoutes(
+              mounts -> new HostedCommands(new CommandRunner()::runCommand, mounts));
         }
         selected.<Subcommand>getCommand().run(invocation);
       }

@@ -1,10 +1,10 @@
 package dev.piton.cli.framework;
 
-import dev.piton.workspace.mount.Mounter;
 import dev.piton.api.Repository;
 import dev.piton.api.query.Queries;
 import dev.piton.model.ChangesetId;
 import dev.piton.workspace.checkout.CheckoutTarget;
+import dev.piton.workspace.mount.Mounter;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 

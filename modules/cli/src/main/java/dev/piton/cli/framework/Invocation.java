@@ -1,6 +1,5 @@
 package dev.piton.cli.framework;
 
-import dev.piton.workspace.mount.Mounter;
 import dev.piton.api.Caller;
 import dev.piton.api.Repository;
 import dev.piton.api.Revision;
@@ -9,6 +8,7 @@ import dev.piton.client.PitonClient;
 import dev.piton.model.ChangesetId;
 import dev.piton.workspace.checkout.CheckoutTarget;
 import dev.piton.workspace.files.SystemCalls;
+import dev.piton.workspace.mount.Mounter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;

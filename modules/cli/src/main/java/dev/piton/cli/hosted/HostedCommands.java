@@ -2,17 +2,17 @@ package dev.piton.cli.hosted;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.piton.mount.MountCounters;
-import dev.piton.server.observability.Meters;
-import dev.piton.mount.MountService;
 import dev.piton.api.Repository;
 import dev.piton.api.query.Queries;
 import dev.piton.cli.framework.Invocation;
 import dev.piton.model.PitonException;
+import dev.piton.mount.MountCounters;
+import dev.piton.mount.MountService;
 import dev.piton.server.HostRoutes;
 import dev.piton.server.admission.RequestClass;
 import dev.piton.server.http.Exchange;
 import dev.piton.server.http.Route;
+import dev.piton.server.observability.Meters;
 import dev.piton.workspace.files.MemoryCharge;
 import java.io.EOFException;
 import java.io.IOException;
@@ -60,10 +60,15 @@ public final class HostedCommands implements HostRoutes {
   @Override
   public void addMetrics(Meters meters) {
     MountCounters counters = mounts.getCounters();
-    meters.addGauge("mount.nodes", "Inodes that the kernel caches for mounts", mounts::getNodeCount);
+    meters.addGauge(
+        "mount.nodes", "Inodes that the kernel caches for mounts", mounts::getNodeCount);
     meters.addCounter("mount.requests", "FUSE requests", counters.requestCount()::doubleValue);
-    meters.addCounter("mount.misses", "FUSE requests that missed the cache", counters.missCount()::doubleValue);
-    meters.addCounter("mount.failures", "FUSE requests that failed with EIO", counters.failureCount()::doubleValue);
+    meters.addCounter(
+        "mount.misses", "FUSE requests that missed the cache", counters.missCount()::doubleValue);
+    meters.addCounter(
+        "mount.failures",
+        "FUSE requests that failed with EIO",
+        counters.failureCount()::doubleValue);
   }
 
   public static Set<String> getNames() {
@@ -88,7 +93,8 @@ public final class HostedCommands implements HostRoutes {
       throws IOException {
     try {
       MemoryCharge.beginCharging()
-          .run(() -> new JobSession(repository, queries, mounts, exchange).runCommand(name, runner));
+          .run(
+              () -> new JobSession(repository, queries, mounts, exchange).runCommand(name, runner));
     } catch (UncheckedIOException e) {
       throw e.getCause() instanceof EOFException
           ? PitonException.invalidRequest("the job's request is incomplete")

@@ -1,8 +1,5 @@
 package dev.piton.cli.hosted;
 
-import dev.piton.workspace.mount.Mounter;
-import dev.piton.mount.MountService;
-import java.nio.channels.SocketChannel;
 import dev.piton.api.Repository;
 import dev.piton.api.query.Queries;
 import dev.piton.cli.framework.HostedJob;
@@ -12,12 +9,15 @@ import dev.piton.cli.framework.TerminalText;
 import dev.piton.client.protocol.Headers;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.PitonException;
+import dev.piton.mount.MountService;
 import dev.piton.server.http.Exchange;
 import dev.piton.workspace.checkout.CheckoutTarget;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.JobChannel;
+import dev.piton.workspace.mount.Mounter;
 import dev.piton.workspace.state.BootId;
 import java.io.BufferedOutputStream;
+import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

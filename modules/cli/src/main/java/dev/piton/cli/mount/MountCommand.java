@@ -56,7 +56,8 @@ public final class MountCommand implements JobCommand {
     Mounter mounter = invocation.getMounter();
     CheckoutTarget target = invocation.getCheckoutTarget(directory);
     Base base =
-        Mounts.mountRevision(invocation.getRepository(), revision.getRevision(), paths, target, mounter);
+        Mounts.mountRevision(
+            invocation.getRepository(), revision.getRevision(), paths, target, mounter);
     if (json.isEnabled()) {
       invocation.getStdout().printJson(base);
     } else {

@@ -1,7 +1,5 @@
 package dev.piton.cli.operations;
 
-import dev.piton.mount.MountService;
-import java.util.function.Function;
 import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.Subcommand;
 import dev.piton.config.ConfigException;
@@ -9,11 +7,13 @@ import dev.piton.config.NodeConfig;
 import dev.piton.config.NodeConfigFile;
 import dev.piton.config.ReloadingFile;
 import dev.piton.config.Role;
+import dev.piton.mount.MountService;
 import dev.piton.server.HostRoutes;
 import dev.piton.server.Node;
 import dev.piton.server.observability.LogConfigurator;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.function.Function;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 

@@ -1,8 +1,5 @@
 package dev.piton.server.http;
 
-import java.nio.channels.SocketChannel;
-import java.net.UnixDomainSocketAddress;
-import org.eclipse.jetty.server.ConnectionMetaData;
 import dev.piton.api.Caller;
 import dev.piton.client.protocol.ErrorBody;
 import dev.piton.client.protocol.Headers;
@@ -20,11 +17,14 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.SequenceInputStream;
+import java.net.UnixDomainSocketAddress;
+import java.nio.channels.SocketChannel;
 import java.security.cert.X509Certificate;
 import java.util.function.Supplier;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.http.HttpVersion;
+import org.eclipse.jetty.server.ConnectionMetaData;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.jspecify.annotations.Nullable;
@@ -108,7 +108,8 @@ public final class Exchange {
   public @Nullable SocketChannel findUnixSocket() {
     ConnectionMetaData connection = request.getConnectionMetaData();
     return connection.getLocalSocketAddress() instanceof UnixDomainSocketAddress
-            && connection.getConnection().getEndPoint().getTransport() instanceof SocketChannel socket
+            && connection.getConnection().getEndPoint().getTransport()
+                instanceof SocketChannel socket
         ? socket
         : null;
   }

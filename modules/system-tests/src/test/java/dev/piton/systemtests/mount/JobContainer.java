@@ -18,8 +18,8 @@ import java.nio.file.Path;
 import java.util.Map;
 
 /**
- * A job's mount and PID namespaces, with a home that its user owns. It sees the distribution and the
- * host's socket through bind mounts. Closing kills its processes, which ends its mounts.
+ * A job's mount and PID namespaces, with a home that its user owns. It sees the distribution and
+ * the host's socket through bind mounts. Closing kills its processes, which ends its mounts.
  */
 final class JobContainer implements AutoCloseable {
   static final int UNPRIVILEGED_ID = 54_321;
@@ -40,34 +40,55 @@ final class JobContainer implements AutoCloseable {
 
   JobContainer(TestCluster cluster, int userId) {
     this.userId = userId;
-    Path socket = Path.of(requireNonNull(cluster.getFirstHost().socketUrl()).substring("unix://".length()));
+    Path socket =
+        Path.of(requireNonNull(cluster.getFirstHost().socketUrl()).substring("unix://".length()));
     Path root = scratch.getPath();
     variables =
         Map.of(
-            "PITON_URL", "unix://" + root.resolve("cluster").resolve(socket.getFileName()),
-            "PITON_TOKEN", cluster.getToken(),
-            "PITON_AUTHOR", HttpApi.AUTHOR,
-            "HOME", getHome().toString(),
-            "XDG_RUNTIME_DIR", getHome().toString(),
-            "PATH", root.resolve("distribution/bin") + ":" + System.getenv("PATH"));
+            "PITON_URL",
+            "unix://" + root.resolve("cluster").resolve(socket.getFileName()),
+            "PITON_TOKEN",
+            cluster.getToken(),
+            "PITON_AUTHOR",
+            HttpApi.AUTHOR,
+            "HOME",
+            getHome().toString(),
+            "XDG_RUNTIME_DIR",
+            getHome().toString(),
+            "PATH",
+            root.resolve("distribution/bin") + ":" + System.getenv("PATH"));
     unshare =
         TestCommand.of(
-                "unshare", "--mount", "--propagation=private", "--pid", "--kill-child", "--mount-proc",
-                "sh", "-c", SETUP_SCRIPT, "sh", userId, Distribution.getHome(), requireNonNull(socket.getParent()))
+                "unshare",
+                "--mount",
+                "--propagation=private",
+                "--pid",
+                "--kill-child",
+                "--mount-proc",
+                "sh",
+                "-c",
+                SETUP_SCRIPT,
+                "sh",
+                userId,
+                Distribution.getHome(),
+                requireNonNull(socket.getParent()))
             .inDirectory(root)
             .start();
     Polling.waitUntil("the container to start", () -> unshare.readStdout().contains("started"));
     firstProcess = unshare.getHandle().children().findFirst().orElseThrow();
   }
 
-  /** Skips the test unless root runs it on a kernel and a file system that offer what mounts need. */
+  /**
+   * Skips the test unless root runs it on a kernel and a file system that offer what mounts need.
+   */
   static void assumeMountsAreAvailable() throws IOException {
     String[] release = System.getProperty("os.version").split("\\D", -1);
     assumeTrue(
         Integer.parseInt(release[0]) * 1000 + Integer.parseInt(release[1]) >= 6015,
         "mounts need Linux 6.15");
     assumeTrue(
-        Files.getAttribute(Path.of("/proc/self"), "unix:uid").equals(0) && Files.isWritable(Path.of("/dev/fuse")),
+        Files.getAttribute(Path.of("/proc/self"), "unix:uid").equals(0)
+            && Files.isWritable(Path.of("/dev/fuse")),
         "mounts need root and /dev/fuse");
     assumeTrue(
         Files.exists(Distribution.getHome().resolve("libexec/piton-mount-helper")),
@@ -75,7 +96,13 @@ final class JobContainer implements AutoCloseable {
     try (ScratchDirectory scratch = ScratchDirectory.create()) {
       CommandResult probe =
           TestCommand.of(
-                  "unshare", "--mount", "--propagation=private", "--pid", "--fork", "sh", "-c",
+                  "unshare",
+                  "--mount",
+                  "--propagation=private",
+                  "--pid",
+                  "--fork",
+                  "sh",
+                  "-c",
                   "mkdir l u w && mount -t overlay -o lowerdir=l,upperdir=u,workdir=w,redirect_dir=on probe l && : <>/dev/fuse")
               .inDirectory(scratch.getPath())
               .run();
@@ -95,9 +122,17 @@ final class JobContainer implements AutoCloseable {
   /** The script runs in the home, as the job's user, and stops at its first failure. */
   TestCommand createCommand(String script) {
     return TestCommand.of(
-            "nsenter", "--target=" + firstProcess.pid(), "--mount", "--pid",
-            "setpriv", "--reuid=" + userId, "--regid=" + userId, "--clear-groups",
-            "sh", "-ec", "cd \"$HOME\"\n" + script)
+            "nsenter",
+            "--target=" + firstProcess.pid(),
+            "--mount",
+            "--pid",
+            "setpriv",
+            "--reuid=" + userId,
+            "--regid=" + userId,
+            "--clear-groups",
+            "sh",
+            "-ec",
+            "cd \"$HOME\"\n" + script)
         .withVariables(variables);
   }
 
@@ -114,7 +149,14 @@ final class JobContainer implements AutoCloseable {
   /** Unmounts as root, without the helper. */
   void detachMounts(String... names) {
     for (String name : names) {
-      TestCommand.of("nsenter", "--target=" + firstProcess.pid(), "--mount", "--pid", "umount", "--lazy", getHome().resolve(name))
+      TestCommand.of(
+              "nsenter",
+              "--target=" + firstProcess.pid(),
+              "--mount",
+              "--pid",
+              "umount",
+              "--lazy",
+              getHome().resolve(name))
           .runSuccessfully();
     }
   }

@@ -51,7 +51,13 @@ class MountFaultsTest {
   private List<ProcessHandle> listHelperProcesses() {
     return ProcessHandle.allProcesses()
         .filter(process ->
-            process.info().commandLine().filter(line -> line.contains("piton-mount-helper") && line.endsWith(host.dataDirectory().toString())).isPresent())
+            process
+                .info()
+                .commandLine()
+                .filter(line ->
+                    line.contains("piton-mount-helper")
+                        && line.endsWith(host.dataDirectory().toString()))
+                .isPresent())
         .toList();
   }
 
@@ -59,7 +65,8 @@ class MountFaultsTest {
   void readsSurviveKillsOfHostAndLossOfItsObjects() throws IOException {
     Map<String, String> files = new TreeMap<>();
     for (int index = 0; index < 3000; index++) {
-      files.put("kills/%02d/%04d".formatted(index / 100, index), ("file " + index + "\n").repeat(20));
+      files.put(
+          "kills/%02d/%04d".formatted(index / 100, index), ("file " + index + "\n").repeat(20));
     }
     landBesideHost(files);
     job.runScript("piton mount src; echo edit >src/local");
@@ -74,10 +81,15 @@ class MountFaultsTest {
         done
         """;
     String expected =
-        TestCommand.of("cksum").withInput(String.join("", files.values())).runSuccessfully().getStdout().strip();
+        TestCommand.of("cksum")
+            .withInput(String.join("", files.values()))
+            .runSuccessfully()
+            .getStdout()
+            .strip();
     try (RunningCommand reader = job.createCommand(script).start()) {
       for (int kill = 0; kill < 3; kill++) {
-        Polling.waitUntil("requests", () -> cluster.getApi().readMetric("mount_requests_total") > 1000);
+        Polling.waitUntil(
+            "requests", () -> cluster.getApi().readMetric("mount_requests_total") > 1000);
         cluster.stopNode(host, kill == 0 ? Signal.TERM : Signal.KILL);
         if (kill == 2) {
           FileOperations.deleteRecursively(host.dataDirectory());
@@ -85,7 +97,8 @@ class MountFaultsTest {
         startHost();
       }
       long passCount = reader.readStdout().lines().count();
-      Polling.waitUntil("two more passes", () -> reader.readStdout().lines().count() >= passCount + 2);
+      Polling.waitUntil(
+          "two more passes", () -> reader.readStdout().lines().count() >= passCount + 2);
       job.runScript("touch done");
       assertThat(reader.waitForExit().assertExitCode(0).stderr()).isEmpty();
       assertThat(reader.readStdout().lines()).containsOnly(expected);
@@ -95,14 +108,21 @@ class MountFaultsTest {
 
   @Test
   void missInOutageIsErrorWhileHitsContinue() {
-    landBesideHost(Map.of("outage/cached", "cached", "outage/large", "x".repeat(3 << 20), "unread/a/file", "text"));
+    landBesideHost(
+        Map.of(
+            "outage/cached",
+            "cached",
+            "outage/large",
+            "x".repeat(3 << 20),
+            "unread/a/file",
+            "text"));
     job.runScript("piton mount src; piton cat outage/cached; ls src/outage/cached");
-    cluster.stopNode(host, Signal.KILL);
-    startHost();
+    double missCount = cluster.getApi().readMetric("mount_misses_total");
     Signal.STOP.sendTo(cluster.getProcess(region));
     try (RunningCommand lookup = job.createCommand("stat src/unread/a/file").start();
         RunningCommand read = job.createCommand("cat src/outage/large").start()) {
-      Polling.waitUntil("both misses", () -> cluster.getApi().readMetric("mount_misses_total") >= 2);
+      Polling.waitUntil(
+          "both misses", () -> cluster.getApi().readMetric("mount_misses_total") >= missCount + 2);
       assertThat(job.runScript("cat src/outage/cached")).isEqualTo("cached");
       assertThat(lookup.waitForExit().stderr()).contains("Input/output error");
       assertThat(read.waitForExit().stderr()).contains("Input/output error");
@@ -112,7 +132,12 @@ class MountFaultsTest {
     }
     Polling.waitUntil(
         "the reads to succeed",
-        () -> job.createCommand("cat src/unread/a/file src/outage/large | wc -c").run().getStdout().strip().equals("3145732"));
+        () ->
+            job.createCommand("cat src/unread/a/file src/outage/large | wc -c")
+                .run()
+                .getStdout()
+                .strip()
+                .equals("3145732"));
   }
 
   @Test
@@ -127,7 +152,8 @@ class MountFaultsTest {
       Signal.CONT.sendTo(cluster.getProcess(host));
     }
     Polling.waitUntil(
-        "the read to succeed", () -> job.createCommand("cat src/paused/unread").run().getStdout().equals("unread"));
+        "the read to succeed",
+        () -> job.createCommand("cat src/paused/unread").run().getStdout().equals("unread"));
   }
 
   @Test
@@ -146,15 +172,18 @@ class MountFaultsTest {
         JobContainer other = new JobContainer(cluster, 0)) {
       Polling.waitUntil("the helper to listen", () -> helper.readStdout().contains("ready"));
       startHost();
-      assertThat(other.runScript("piton mount src >&2; cat src/exit; piton unmount src")).isEqualTo("text");
-      assertThat(cluster.getProcess(host).children().filter(listHelperProcesses()::contains)).isEmpty();
+      assertThat(other.runScript("piton mount src >&2; cat src/exit; piton unmount src"))
+          .isEqualTo("text");
+      assertThat(cluster.getProcess(host).children().filter(listHelperProcesses()::contains))
+          .isEmpty();
     }
   }
 
   @Test
   void mountWithEditsIsResumedAfterReboot() throws IOException {
     landBesideHost(Map.of("reboot/directory/file", "old\n"));
-    job.runScript("piton mount edited; piton mount clean; cd edited/reboot; echo new >>directory/file; mv directory renamed");
+    job.runScript(
+        "piton mount edited; piton mount clean; cd edited/reboot; echo new >>directory/file; mv directory renamed");
     String later = landBesideHost(Map.of("reboot/later", "text"));
     // The helper dies first, so it sees no end of the mounts.
     List<ProcessHandle> helpers = listHelperProcesses();
@@ -162,7 +191,8 @@ class MountFaultsTest {
     helpers.forEach(Processes::waitForExit);
     job.detachMounts("edited", "clean");
     String bootId = Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip();
-    for (Path directory : FileOperations.listDirectory(JobContainer.getHelperDirectory(cluster).resolve("jobs"))) {
+    for (Path directory :
+        FileOperations.listDirectory(JobContainer.getHelperDirectory(cluster).resolve("jobs"))) {
       Path record = directory.resolve("record");
       String text = Files.readSymbolicLink(record).toString().replace(bootId, "earlier");
       Files.delete(record);

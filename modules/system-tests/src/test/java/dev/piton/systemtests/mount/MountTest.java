@@ -43,8 +43,10 @@ class MountTest {
             "Add a program",
             Map.of(
                 "app/.gitignore", "out\n",
-                "app/Makefile", "out: $(wildcard */*.c) ../lib/value.h\n\tcc -I../lib -o out $(wildcard */*.c)\n",
-                "app/src/main.c", "#include <stdio.h>\n#include \"value.h\"\nint main(void) { printf(\"a%d\", VALUE); }\n",
+                "app/Makefile",
+                    "out: $(wildcard */*.c) ../lib/value.h\n\tcc -I../lib -o out $(wildcard */*.c)\n",
+                "app/src/main.c",
+                    "#include <stdio.h>\n#include \"value.h\"\nint main(void) { printf(\"a%d\", VALUE); }\n",
                 "lib/value.h", "#define VALUE 1\n"));
     AtomicBoolean isDone = new AtomicBoolean();
     CompletableFuture<Void> merges =
@@ -54,11 +56,13 @@ class MountTest {
           }
         });
     try {
-      assertThat(job.runScript("piton mount src app >id; cd src/app; make -s; ./out")).isEqualTo("a1");
+      assertThat(job.runScript("piton mount src app >id; cd src/app; make -s; ./out"))
+          .isEqualTo("a1");
       cluster.getApi().landFiles("Raise the value", Map.of("lib/value.h", "#define VALUE 2\n"));
       assertThat(job.runScript("cat src/lib/value.h")).isEqualTo("#define VALUE 1");
       assertThat(job.runScript("cd src/app; piton update >&2; make -s; ./out")).isEqualTo("a2");
-      job.runScript("cd src/app; mv src source; sed -i s/a%d/b%d/ source/main.c; piton commit -m Rename");
+      job.runScript(
+          "cd src/app; mv src source; sed -i s/a%d/b%d/ source/main.c; piton commit -m Rename");
       assertThat(job.runScript("cd src/app; piton rebase >&2; make -s; ./out")).isEqualTo("b2");
       job.runScript("cd src; piton land");
     } finally {
@@ -67,7 +71,8 @@ class MountTest {
     }
     assertThat(job.runScript("piton cat app/source/main.c")).contains("b%d");
     assertThat(job.runFailingScript("piton cat app/src/main.c")).contains("does not exist");
-    assertThat(job.runFailingScript("piton unmount src")).contains("the untracked file \"app/out\"");
+    assertThat(job.runFailingScript("piton unmount src"))
+        .contains("the untracked file \"app/out\"");
     assertThat(job.runScript("rm src/app/out; piton unmount src; ls -A src")).isEmpty();
   }
 
@@ -88,9 +93,16 @@ class MountTest {
         String expected = job.runScript("cd plain/" + root + "\n" + script);
         assertThat(job.runScript("cd mounted/" + root + "\n" + script)).isEqualTo(expected);
         String report = "; piton status | tail -n +2; piton diff";
-        assertThat(job.runScript("cd mounted" + report)).isEqualTo(job.runScript("cd plain" + report));
-        String discard = "; piton discard " + root + "/" + operations.chooseName() + " >/dev/null 2>&1 || echo failed";
-        assertThat(job.runScript("cd mounted" + discard)).isEqualTo(job.runScript("cd plain" + discard));
+        assertThat(job.runScript("cd mounted" + report))
+            .isEqualTo(job.runScript("cd plain" + report));
+        String discard =
+            "; piton discard "
+                + root
+                + "/"
+                + operations.chooseName()
+                + " >/dev/null 2>&1 || echo failed";
+        assertThat(job.runScript("cd mounted" + discard))
+            .isEqualTo(job.runScript("cd plain" + discard));
       }
       job.runScript("cd mounted; piton land -m Round");
       assertThat(job.runScript("cd mounted; piton diff")).isEmpty();
@@ -110,8 +122,10 @@ class MountTest {
     cluster.getApi().landManyFiles("Add files", files);
     job.runScript("piton mount src; echo edit >>src/wide/3/70/700");
     double requestCount = cluster.getApi().readMetric("mount_requests_total");
-    assertThat(job.runScript("cd src; piton status | tail -n +2")).matches("modified +wide/3/70/700");
-    assertThat(cluster.getApi().readMetric("mount_requests_total") - requestCount).isBetween(1.0, 150.0);
+    assertThat(job.runScript("cd src; piton status | tail -n +2"))
+        .matches("modified +wide/3/70/700");
+    assertThat(cluster.getApi().readMetric("mount_requests_total") - requestCount)
+        .isBetween(1.0, 150.0);
   }
 
   @Test
@@ -122,18 +136,25 @@ class MountTest {
     }
     cluster.getApi(cluster.getNodes("region").getFirst()).landManyFiles("Add files", files);
     double requestCount = cluster.getApi().readMetric("upstream_requests_total");
-    assertThat(job.runScript("piton mount src >&2; find src/cold -type f -exec cat {} + | sort -u | wc -l"))
+    assertThat(
+            job.runScript(
+                "piton mount src >&2; find src/cold -type f -exec cat {} + | sort -u | wc -l"))
         .isEqualTo("3000");
-    assertThat(cluster.getApi().readMetric("upstream_requests_total") - requestCount).isBetween(1.0, 150.0);
+    assertThat(cluster.getApi().readMetric("upstream_requests_total") - requestCount)
+        .isBetween(1.0, 150.0);
   }
 
   @Test
   void refusalsMountNothingAndCreateNothing() {
     assertThat(job.runFailingScript("PITON_TOKEN=a.b.c piton mount new/src")).contains("token");
     assertThat(job.runFailingScript("piton mount new/src absent")).contains("does not exist");
-    assertThat(job.runFailingScript("PITON_URL=" + cluster.getFirstHost().url() + " piton mount new/src"))
+    assertThat(
+            job.runFailingScript(
+                "PITON_URL=" + cluster.getFirstHost().url() + " piton mount new/src"))
         .contains("mounts are unavailable", "piton checkout");
-    assertThat(job.runScript("test ! -e new; mkdir full; touch full/file; ln -s ../distribution link")).isEmpty();
+    assertThat(
+            job.runScript("test ! -e new; mkdir full; touch full/file; ln -s ../distribution link"))
+        .isEmpty();
     assertThat(job.runFailingScript("piton mount full")).contains("is not empty");
     assertThat(job.runFailingScript("piton mount full/file")).contains("is not a directory");
     assertThat(job.runFailingScript("piton mount link")).contains("belongs to another user");
@@ -159,12 +180,15 @@ class MountTest {
 
   @Test
   void endOfContainerRemovesItsFiles() throws IOException {
-    job.runScript("piton mount src; cd src; for level in $(seq 300); do mkdir d; cd d; done; echo text >file; chmod 0 .");
+    job.runScript(
+        "piton mount src; cd src; for level in $(seq 300); do mkdir d; cd d; done; echo text >file; chmod 0 .");
     Path helper = JobContainer.getHelperDirectory(cluster);
     assertThat(FileOperations.listDirectory(helper.resolve("jobs"))).isNotEmpty();
     job.stop();
     for (String name : List.of("jobs", "trash", "saved")) {
-      Polling.waitUntil(name + " to be empty", () -> FileOperations.listDirectory(helper.resolve(name)).isEmpty());
+      Polling.waitUntil(
+          name + " to be empty",
+          () -> FileOperations.listDirectory(helper.resolve(name)).isEmpty());
     }
   }
 

@@ -25,7 +25,9 @@ final class RandomOperations {
   Map<String, String> createFiles() {
     Map<String, String> files = new TreeMap<>(Map.of("kept", "text"));
     for (int index = 0; index < 200; index++) {
-      files.put(choosePath(3) + "/" + chooseName() + ".txt", ("line " + random.nextInt(2) + "\n").repeat(50));
+      files.put(
+          choosePath(3) + "/" + chooseName() + ".txt",
+          ("line " + random.nextInt(2) + "\n").repeat(50));
     }
     return files;
   }
@@ -50,7 +52,12 @@ final class RandomOperations {
   String createScript(int operationCount) {
     StringBuilder script = new StringBuilder("umask 022\n");
     for (int index = 0; index < operationCount; index++) {
-      script.append("{ ").append(createOperation()).append("; } 2>&1 || echo failed ").append(index).append('\n');
+      script
+          .append("{ ")
+          .append(createOperation())
+          .append("; } 2>&1 || echo failed ")
+          .append(index)
+          .append('\n');
     }
     return script + LISTING;
   }
@@ -68,13 +75,18 @@ final class RandomOperations {
       case 8 -> "mv -T " + chooseFile() + " " + chooseFile();
       case 9 -> "mv -T " + chooseDirectory() + " " + chooseDirectory();
       case 10 -> "ln -sfT target" + random.nextInt(3) + " " + chooseFile();
-      case 11 -> "cp -T " + chooseFile() + " " + (random.nextBoolean() ? chooseFile() : choosePath(3));
+      case 11 ->
+          "cp -T " + chooseFile() + " " + (random.nextBoolean() ? chooseFile() : choosePath(3));
       case 12 -> "rmdir " + chooseDirectory();
       default -> {
         String first = choosePath(2);
         String second = choosePath(2);
         String swap = "swap" + random.nextInt(1000);
-        yield String.join(" && ", "mv -T " + first + " " + swap, "mv -T " + second + " " + first, "mv -T " + swap + " " + second);
+        yield String.join(
+            " && ",
+            "mv -T " + first + " " + swap,
+            "mv -T " + second + " " + first,
+            "mv -T " + swap + " " + second);
       }
     };
   }

@@ -87,7 +87,8 @@ final class LocalData {
       Directory directory = cursor.findParent(path.resolve("_"));
       String name = directory == null ? null : findFile(directory, entry.getValue());
       if (name != null) {
-        return "the untracked file " + PitonException.quoteValue(path.isRoot() ? name : path + "/" + name);
+        return "the untracked file "
+            + PitonException.quoteValue(path.isRoot() ? name : path + "/" + name);
       }
     }
     return null;

@@ -7,8 +7,8 @@ import java.util.List;
 /** Acts on the directory that a job has opened last as its command's target. */
 public interface Mounter {
   /**
-   * {@code expectedValues} are fetched ahead, and {@code state} becomes {@code .piton/state}. Returns
-   * false if the mount that the directory had before a reboot is attached instead.
+   * {@code expectedValues} are fetched ahead, and {@code state} becomes {@code .piton/state}.
+   * Returns false if the mount that the directory had before a reboot is attached instead.
    */
   boolean attachMount(Changeset changeset, List<TreeValue> expectedValues, byte[] state);
 

@@ -2,8 +2,6 @@ package dev.piton.workspace.mount;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 import dev.piton.api.PrefetchedTrees;
 import dev.piton.api.Repository;
 import dev.piton.api.Revision;
@@ -19,6 +17,8 @@ import dev.piton.workspace.state.WorkspaceException;
 import dev.piton.workspace.state.WorkspaceState;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** The commands {@code mount} and {@code unmount}, which a host cache runs for a job. */
 public final class Mounts {
@@ -45,7 +45,11 @@ public final class Mounts {
     try (Directory parent = target.createParent()) {
       boolean isCreated = target.wasAbsent() && parent.createDirectory(name, 0777);
       try {
-        while (!attachMount(parent, target, isCreated, () -> mounter.attachMount(changeset, expectedValues, state))) {
+        while (!attachMount(
+            parent,
+            target,
+            isCreated,
+            () -> mounter.attachMount(changeset, expectedValues, state))) {
           removeResumedMount(repository, parent, target, mounter);
         }
       } catch (RuntimeException e) {
@@ -67,13 +71,16 @@ public final class Mounts {
       }
       if (!isCreated && directory.isMount()) {
         throw new WorkspaceException(
-            target.getPath() + " is a mount already; piton update moves it, and piton unmount removes it");
+            target.getPath()
+                + " is a mount already; piton update moves it, and piton unmount removes it");
       }
       return attachment.getAsBoolean();
     }
   }
 
-  /** As in a checkout, local data is an error. It stays mounted, for its owner to land or discard. */
+  /**
+   * As in a checkout, local data is an error. It stays mounted, for its owner to land or discard.
+   */
   private static void removeResumedMount(
       Repository repository, Directory parent, CheckoutTarget target, Mounter mounter) {
     try (LockedWorkspace workspace = lockMount(parent, target)) {
@@ -90,7 +97,8 @@ public final class Mounts {
   }
 
   private static LockedWorkspace lockMount(@Nullable Directory parent, CheckoutTarget target) {
-    LockedWorkspace workspace = parent == null ? null : LockedWorkspace.lockChild(parent, getName(target));
+    LockedWorkspace workspace =
+        parent == null ? null : LockedWorkspace.lockChild(parent, getName(target));
     if (workspace != null && workspace.getRoot().getStatus().isMountRoot() && workspace.isMount()) {
       return workspace;
     }

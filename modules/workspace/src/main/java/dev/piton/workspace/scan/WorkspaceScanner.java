@@ -2,7 +2,6 @@ package dev.piton.workspace.scan;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.piton.workspace.state.MountedFiles;
 import dev.piton.api.Repository;
 import dev.piton.model.FileMode;
 import dev.piton.model.Limits;
@@ -18,6 +17,7 @@ import dev.piton.workspace.state.IndexEntry;
 import dev.piton.workspace.state.IndexReader;
 import dev.piton.workspace.state.Layout;
 import dev.piton.workspace.state.LockedWorkspace;
+import dev.piton.workspace.state.MountedFiles;
 import dev.piton.workspace.state.PathMarks;
 import dev.piton.workspace.state.WorkspaceException;
 import dev.piton.workspace.state.WorkspaceState;

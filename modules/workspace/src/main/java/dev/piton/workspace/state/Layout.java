@@ -27,7 +27,9 @@ public final class Layout {
   /** Exists from when a reboot makes paths unresolved until a command has listed them. */
   public static final String UNREPORTED_REBOOT = "unreported-reboot";
 
-  /** Marks a mount. It is a read-only view of the metadata directory, in which a sync has an effect. */
+  /**
+   * Marks a mount. It is a read-only view of the metadata directory, in which a sync has an effect.
+   */
   public static final String MOUNT = "mount";
 
   /** Belongs to the file system when a workspace is a mount point. */

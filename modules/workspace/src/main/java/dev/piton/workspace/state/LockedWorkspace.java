@@ -3,8 +3,6 @@ package dev.piton.workspace.state;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import java.util.List;
-import java.util.ArrayList;
 import dev.piton.api.Repository;
 import dev.piton.api.Walker;
 import dev.piton.api.Want;
@@ -20,7 +18,9 @@ import dev.piton.workspace.files.SystemCallException;
 import dev.piton.workspace.gitconfig.GitSettings;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -305,7 +305,8 @@ public final class LockedWorkspace implements AutoCloseable {
     if (mountedFiles == null) {
       mountedFiles = new MountedFiles(root, repository);
     }
-    List<IndexEntry> entries = mountedFiles.listIndexEntries(state.base().changeset(), earlierEntries);
+    List<IndexEntry> entries =
+        mountedFiles.listIndexEntries(state.base().changeset(), earlierEntries);
     if (!isIntact || !entries.equals(earlierEntries)) {
       replaceIndex(state, writer -> entries.forEach(writer::appendEntry));
     }

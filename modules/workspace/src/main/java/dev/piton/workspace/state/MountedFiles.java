@@ -81,10 +81,13 @@ public final class MountedFiles {
 
   private void loadTrees(List<Part> parts) {
     WorkspaceException.checkNotInterrupted();
-    List<TreeId> ids = parts.stream().map(Part::tree).filter(id -> !trees.containsKey(id)).distinct().toList();
+    List<TreeId> ids =
+        parts.stream().map(Part::tree).filter(id -> !trees.containsKey(id)).distinct().toList();
     if (!ids.isEmpty()) {
       ObjectSource source = objects.get();
-      source.readObjects(ids).forEach(object -> trees.put((TreeId) object.id(), source.parseTree(object)));
+      source
+          .readObjects(ids)
+          .forEach(object -> trees.put((TreeId) object.id(), source.parseTree(object)));
     }
   }
 
@@ -120,14 +123,16 @@ public final class MountedFiles {
         entry -> {
           if (entry.value() instanceof TreeValue.Directory directory) {
             FileVersion version =
-                new FileVersion(FileMode.SUBMODULE, new BlobId(directory.id().digest()), directory.fileCount());
+                new FileVersion(
+                    FileMode.SUBMODULE, new BlobId(directory.id().digest()), directory.fileCount());
             return !entry.isUnchanged() || entries.add(new IndexEntry(entry.path(), version));
           }
           long fingerprint =
               entry.isUnchanged()
                   ? IndexEntry.computeFingerprint(requireNonNull(entry.status()))
                   : IndexEntry.NO_FINGERPRINT;
-          return entries.add(new IndexEntry(entry.path(), FileVersion.of(entry.value()), fingerprint));
+          return entries.add(
+              new IndexEntry(entry.path(), FileVersion.of(entry.value()), fingerprint));
         });
     entries.sort(Comparator.comparing(IndexEntry::path));
     EntryCursor earlier = new EntryCursor(earlierEntries);
@@ -145,7 +150,8 @@ public final class MountedFiles {
 
   /** Precedes the report that {@code entry} is deleted, which a whole directory's must not get. */
   public static void checkIsFile(IndexEntry entry) {
-    if (entry.version().mode() == FileMode.SUBMODULE && !entry.version().equals(FileVersion.SUBMODULE)) {
+    if (entry.version().mode() == FileMode.SUBMODULE
+        && !entry.version().equals(FileVersion.SUBMODULE)) {
       throw new WorkspaceException(
           "a directory was removed while the mount was scanned; run the command again");
     }
