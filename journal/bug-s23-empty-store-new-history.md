@@ -82,3 +82,5 @@ A store that can write only its data directory is in run B whenever it loses tha
 | A command that begins the history | It is a new step in run A, and a provisioning script that has it repeats it in run B |
 
 `known-bugs/node_leads/emptied_store_without_caches_serves_empty_main.py` shows run B.
+
+The last candidate was later built, with a record that makes its repetition harmless: see [the first start](first-start.md).

@@ -219,12 +219,16 @@ paths:
     get:
       operationId: watchChangesets
       summary: Server-sent events in order, whose id is the sequence and whose data is a LogEntry.
-      description: The first message and each heartbeat have an id and no data.
+      description: >-
+        The first message and each heartbeat have an id and no data. The id of a sequence that a restore has reused
+        also names the history.
       parameters:
         - name: after
           in: query
-          description: A sequence; by default main's. A Last-Event-ID header overrides it.
-          schema: {type: integer, minimum: 0}
+          description: >-
+            An event's id, or a revision on main; by default main. A Last-Event-ID header overrides it. A sequence that a
+            restore has reused is a 400, unless the request has Piton-Epoch.
+          schema: {type: string}
         - {$ref: '#/components/parameters/paths'}
       responses:
         '200':
@@ -502,6 +506,23 @@ paths:
           description: Success, whether or not the store is damaged.
           content:
             application/x-ndjson: {}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/stores/init:
+    post:
+      operationId: initializeStore
+      summary: A step of `piton cluster init`, which alone should call it. Only on a store. Needs the admin scope.
+      description: Lets an empty store vote, and makes a leader commit the history's id.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object}
+      responses:
+        '200':
+          description: Success.
+          content:
+            application/json:
+              schema: {type: object}
         default: {$ref: '#/components/responses/Error'}
   /v1/stores/list:
     post:

@@ -174,10 +174,11 @@ public final class PitonClient extends HttpRepository implements Queries, AutoCl
   }
 
   @Override
-  public void watchChangesets(
-      long afterSequence, List<RepositoryPath> paths, WatchListener listener) {
+  public void watchChangesets(Revision after, List<RepositoryPath> paths, WatchListener listener) {
+    // A repeated request must not start at a later tip.
+    Revision start = after instanceof Revision.Main ? new Revision.Id(after.resolveId(this)) : after;
     ResumableStream.readStream(
-        router, WATCH_STALL_TIMEOUT, new WatchReader(afterSequence, paths, listener));
+        router, WATCH_STALL_TIMEOUT, new WatchReader(start, paths, listener));
   }
 
   @Override

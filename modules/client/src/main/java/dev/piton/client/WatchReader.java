@@ -1,5 +1,6 @@
 package dev.piton.client;
 
+import dev.piton.api.Revision;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -17,19 +18,18 @@ import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.util.List;
 
-/**
- * Reads the server-sent events of a watch, and resumes after the last sequence that it has seen.
- */
+/** Reads the server-sent events of a watch, and resumes after the last whole one. */
 final class WatchReader implements ResumableStream.Reader {
   private static final String DATA_PREFIX = "data:";
+  private static final String ID_PREFIX = "id:";
 
   private final List<RepositoryPath> paths;
   private final WatchListener listener;
-  private long sequence;
+  private String position;
   private long messageCount;
 
-  WatchReader(long afterSequence, List<RepositoryPath> paths, WatchListener listener) {
-    this.sequence = afterSequence;
+  WatchReader(Revision after, List<RepositoryPath> paths, WatchListener listener) {
+    this.position = after.toString();
     this.paths = paths;
     this.listener = listener;
   }
@@ -37,7 +37,7 @@ final class WatchReader implements ResumableStream.Reader {
   @Override
   public Call createCall() {
     return Call.ofGet(
-        new RequestTarget("/v1/watch").addParameter("after", sequence).addPaths(paths).toString(),
+        new RequestTarget("/v1/watch").addParameter("after", position).addPaths(paths).toString(),
         Call.Kind.WATCH);
   }
 
@@ -46,19 +46,22 @@ final class WatchReader implements ResumableStream.Reader {
   public void readResponse(InputStream input) throws IOException {
     // A node sends the first heartbeat before it follows main, so that shows no progress.
     boolean isOpened = false;
+    String eventId = position;
     BufferedReader lines = new BufferedReader(new InputStreamReader(input, UTF_8));
     for (String line = lines.readLine(); line != null; line = lines.readLine()) {
       if (line.startsWith(DATA_PREFIX)) {
         LogEntry entry =
             Json.MAPPER.readValue(line.substring(DATA_PREFIX.length()), LogEntry.class);
         listener.acceptChangeset(entry);
-        sequence = requireNonNull(entry.sequence());
+        position = eventId;
         messageCount++;
+      } else if (line.startsWith(ID_PREFIX)) {
+        eventId = line.substring(ID_PREFIX.length()).strip();
+      } else if (line.isEmpty()) {
+        position = eventId;
       } else if (line.startsWith(Bodies.WATCH_HEARTBEAT_PREFIX)) {
-        sequence =
-            Math.max(
-                sequence, Long.parseLong(line.substring(Bodies.WATCH_HEARTBEAT_PREFIX.length())));
-        listener.acceptHeartbeat(sequence);
+        listener.acceptHeartbeat(
+            Long.parseLong(line.substring(Bodies.WATCH_HEARTBEAT_PREFIX.length())));
         messageCount += isOpened ? 1 : 0;
         isOpened = true;
       }

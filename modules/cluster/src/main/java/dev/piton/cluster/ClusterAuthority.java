@@ -1,5 +1,6 @@
 package dev.piton.cluster;
 
+import java.util.Optional;
 import dev.piton.config.ConfigException;
 import dev.piton.config.NodeConfig.KeyFiles;
 import dev.piton.config.Role;
@@ -25,11 +26,12 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /**
- * A cluster's epoch and signing keys, kept in {@code authority/} of a local cluster or a
+ * A cluster's epoch, history id and signing keys, kept in {@code authority/} of a local cluster or a
  * deployment. No node needs this directory.
  */
 public final class ClusterAuthority {
   private static final String EPOCH_NAME = "epoch.toml";
+  private static final String HISTORY_NAME = "history.toml";
   private static final String NODE_AUTHORITY_NAME = "node-ca.p12";
   private static final String RAFT_AUTHORITY_NAME = "raft-ca.p12";
   private static final String SIGNING_KEYS_NAME = "token-signing-keys.json";
@@ -164,6 +166,24 @@ public final class ClusterAuthority {
 
   String readEpoch() {
     return TomlTable.read(directory.resolve(EPOCH_NAME)).getValue("epoch", Values::parseEpoch);
+  }
+
+  /** Returns the id of the history that has begun, if it is recorded. */
+  Optional<String> findHistory() {
+    Path file = directory.resolve(HISTORY_NAME);
+    return Files.notExists(file)
+        ? Optional.empty()
+        // A history's id has the syntax of an epoch.
+        : Optional.of(TomlTable.read(file).getValue("history", Values::parseEpoch));
+  }
+
+  void writeHistory(String history) throws IOException {
+    AtomicFiles.writeText(
+        directory.resolve(HISTORY_NAME), "history = \"" + history + "\"\n", AtomicFiles.PUBLIC);
+  }
+
+  void deleteHistory() throws IOException {
+    Files.deleteIfExists(directory.resolve(HISTORY_NAME));
   }
 
   CertificateAuthority readNodeAuthority() {

@@ -66,6 +66,7 @@ public record ClusterStatus(List<NodeStatus> nodes, List<String> problems) {
           TlsContexts.createNodeContext(authority.issueProbeKeys(keyDirectory)).getSocketFactory();
       return probeNodes(
           Inventory.read(directory).nodes(),
+          authority.findHistory().isPresent(),
           node -> probeDeployedNode(node, epoch, keyIds, sockets));
     } finally {
       FileOperations.deleteRecursively(keyDirectory);
@@ -73,11 +74,11 @@ public record ClusterStatus(List<NodeStatus> nodes, List<String> problems) {
   }
 
   static ClusterStatus read(ClusterFile cluster) {
-    return probeNodes(cluster.nodes(), node -> probeLocalNode(node, cluster.token()));
+    return probeNodes(cluster.nodes(), true, node -> probeLocalNode(node, cluster.token()));
   }
 
   /** Probes all nodes concurrently, so unresponsive nodes cost one timeout in all. */
-  private static <T> ClusterStatus probeNodes(List<T> targets, Function<T, Observation> probe) {
+  private static <T> ClusterStatus probeNodes(List<T> targets, boolean isHistoryRecorded, Function<T, Observation> probe) {
     List<Observation> observations;
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       List<CompletableFuture<Observation>> probes =
@@ -96,6 +97,10 @@ public record ClusterStatus(List<NodeStatus> nodes, List<String> problems) {
             observations.stream()
                 .filter(node -> node.entry.role().equals(Role.STORE.getWireName()))
                 .toList());
+    if (!isHistoryRecorded) {
+      problems.addFirst(
+          "authority/ records no history; run `piton cluster init`, which begins one or records the stores'");
+    }
     for (NodeStatus node : nodes) {
       node.problems().forEach(problem -> problems.add(node.name() + ": " + problem));
     }
@@ -142,7 +147,7 @@ public record ClusterStatus(List<NodeStatus> nodes, List<String> problems) {
     ProcessState processState = node.readProcessState();
     Observation observation =
         new Observation(
-            new Inventory.Entry(node.name(), node.role().getWireName(), node.region(), node.url()),
+            Inventory.Entry.of(node),
             processState == ProcessState.STOPPED ? null : node.pid());
     observation.state = processState.name().toLowerCase(Locale.ROOT);
     switch (processState) {

@@ -11,9 +11,13 @@ import tools.jackson.databind.json.JsonMapper;
 /** {@code inventory.json} of a deployment: how to reach each node. */
 record Inventory(List<Entry> nodes) {
   /**
-   * @param url the node's TLS listener
+   * @param url the node's TLS listener; in a local cluster, its HTTP listener
    */
-  record Entry(String name, String role, int region, URI url) {}
+  record Entry(String name, String role, int region, URI url) {
+    static Entry of(LocalNode node) {
+      return new Entry(node.name(), node.role().getWireName(), node.region(), node.url());
+    }
+  }
 
   Inventory {
     nodes = List.copyOf(nodes);

@@ -216,8 +216,8 @@ public final class LocalCluster {
   }
 
   /**
-   * Renews expiring credentials, starts every stopped node, and returns once all are ready. On
-   * failure or interruption it kills the nodes that it started.
+   * Renews expiring credentials, starts every stopped node, begins or records the history, and
+   * returns once all are ready. On failure or interruption it kills the nodes that it started.
    */
   public void start(NodeLauncher launcher, Consumer<String> progress)
       throws IOException, InterruptedException {
@@ -225,6 +225,10 @@ public final class LocalCluster {
     List<LocalNode> startedNodes = new ArrayList<>();
     try {
       try (DirectoryLock _ = DirectoryLock.acquire(directory)) {
+        if (isReset()) {
+          getAuthority().deleteHistory();
+        }
+        getAuthority().repairCaCertificate();
         NodeProvisioner provisioner = createProvisioner();
         for (LocalNode node : getNodes()) {
           provisioner.writeKeys(
@@ -236,11 +240,31 @@ public final class LocalCluster {
           }
         }
       }
-      NodeProcesses.waitUntilReady(getNodes(), READY_TIMEOUT, progress);
+      HistoryInitializer initializer = new HistoryInitializer(getAuthority(), getInventory());
+      NodeProcesses.waitUntilReady(
+          getNodes(), () -> initializer.runStep().isPresent(), READY_TIMEOUT, progress);
     } catch (IOException | InterruptedException | RuntimeException e) {
       NodeProcesses.killNodes(startedNodes);
       throw e;
     }
+  }
+
+  /** Returns whether {@link #stop} has run, and every data directory has been emptied since. */
+  private boolean isReset() throws IOException {
+    for (LocalNode node : getNodes()) {
+      Path markers =
+          NodeDirectory.of(directory, node.name()).getKeyFiles().getStartedEpochsDirectory();
+      for (Path path : List.of(node.dataDirectory(), markers)) {
+        if (Files.isDirectory(path) && !FileOperations.listDirectory(path).isEmpty()) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  List<Inventory.Entry> getInventory() {
+    return getNodes().stream().map(Inventory.Entry::of).toList();
   }
 
   /** Starts a stopped node on its old ports, and does not wait for it to be ready. */
@@ -257,7 +281,7 @@ public final class LocalCluster {
 
   public void waitUntilReady(String name, Duration timeout)
       throws IOException, InterruptedException {
-    NodeProcesses.waitUntilReady(List.of(getNode(name)), timeout, _ -> {});
+    NodeProcesses.waitUntilReady(List.of(getNode(name)), () -> true, timeout, _ -> {});
   }
 
   /** Sends SIGTERM and returns once the node has exited. */
@@ -272,7 +296,7 @@ public final class LocalCluster {
 
   /**
    * Drains and stops every node, and keeps the data. Deletes each store's record of started epochs,
-   * so that emptying the data directories resets the cluster. A store with data writes it again.
+   * so that emptying every data directory resets the cluster. A store with data writes it again.
    */
   public void stop() throws IOException, InterruptedException {
     NodeProcesses.stopNodes(getNodes());

@@ -1,5 +1,6 @@
 package dev.piton.cluster;
 
+import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
@@ -93,6 +94,33 @@ final class NodeProbe {
               + e.getMessage());
     } catch (JacksonException e) {
       throw new IOException("the response is not JSON", e);
+    } finally {
+      connection.disconnect();
+    }
+  }
+
+  /** Returns the store's reason if it refuses to begin a history. */
+  static Optional<String> sendInitRequest(URI url, String token, SSLSocketFactory sockets)
+      throws IOException {
+    HttpURLConnection connection = openConnection(url.resolve("/v1/stores/init"));
+    try {
+      if (connection instanceof HttpsURLConnection https) {
+        https.setSSLSocketFactory(sockets);
+      }
+      connection.setRequestProperty("Authorization", "Bearer " + token);
+      connection.setRequestProperty("Content-Type", "application/json");
+      connection.setDoOutput(true);
+      connection.getOutputStream().write("{}".getBytes(UTF_8));
+      return switch (connection.getResponseCode()) {
+        case HttpURLConnection.HTTP_OK -> Optional.empty();
+        case HttpURLConnection.HTTP_BAD_REQUEST ->
+            Optional.of(
+                JsonMapper.shared()
+                    .readTree(connection.getErrorStream())
+                    .at("/error/message")
+                    .asString());
+        default -> throw new RejectedException("status=" + connection.getResponseCode());
+      };
     } finally {
       connection.disconnect();
     }

@@ -18,14 +18,22 @@ final class NodeProcesses {
 
   private NodeProcesses() {}
 
+  /** Is repeated until it returns true. */
+  @FunctionalInterface
+  interface Preparation {
+    boolean runStep() throws IOException;
+  }
+
   /** Fails as soon as a node exits, quoting the end of its log. */
-  static void waitUntilReady(List<LocalNode> nodes, Duration timeout, Consumer<String> progress)
+  static void waitUntilReady(List<LocalNode> nodes, Preparation preparation, Duration timeout, Consumer<String> progress)
       throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     List<LocalNode> pendingNodes = new ArrayList<>(nodes);
+    boolean isPrepared = false;
     while (true) {
+      isPrepared = isPrepared || preparation.runStep();
       // A node is ready only after the upstream, so polling stops at the first that is not.
-      while (!pendingNodes.isEmpty() && NodeProbe.isHealthy(pendingNodes.getFirst())) {
+      while (isPrepared && !pendingNodes.isEmpty() && NodeProbe.isHealthy(pendingNodes.getFirst())) {
         pendingNodes.removeFirst();
       }
       for (LocalNode node : nodes) {

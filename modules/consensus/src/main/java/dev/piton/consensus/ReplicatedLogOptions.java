@@ -1,5 +1,6 @@
 package dev.piton.consensus;
 
+import java.util.function.BooleanSupplier;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  *     gate does not wait for
  * @param electionTimeout the time without a heartbeat after which a follower suspects the leader
  * @param snapshotThresholdBytes the bytes of entries that trigger a snapshot and a log compaction
- * @param logMarkerFile outside {@code dataDirectory}; created with the first entry. If it exists on
- *     any store, stores without a log start no new cluster
+ * @param mayBeginLog whether this replica may help to elect a leader although no store has a log.
+ *     Empty stores cannot tell their first start from the loss of their disks
  */
 public record ReplicatedLogOptions(
     Path dataDirectory,
@@ -31,7 +32,7 @@ public record ReplicatedLogOptions(
     Set<String> lostPeerIds,
     Duration electionTimeout,
     long snapshotThresholdBytes,
-    @Nullable Path logMarkerFile) {
+    BooleanSupplier mayBeginLog) {
   public static final Duration DEFAULT_ELECTION_TIMEOUT = Duration.ofMillis(500);
   public static final long DEFAULT_SNAPSHOT_THRESHOLD_BYTES = 128L << 20;
 
@@ -61,7 +62,7 @@ public record ReplicatedLogOptions(
     }
   }
 
-  /** Returns options with the default timeout and threshold, no lost peers and no marker. */
+  /** Returns options with the default timeout and threshold and no lost peers, which begin a log. */
   public static ReplicatedLogOptions of(
       Path dataDirectory,
       String nodeId,
@@ -77,6 +78,6 @@ public record ReplicatedLogOptions(
         Set.of(),
         DEFAULT_ELECTION_TIMEOUT,
         DEFAULT_SNAPSHOT_THRESHOLD_BYTES,
-        null);
+        () -> true);
   }
 }

@@ -117,7 +117,7 @@ public final class RaftTestCluster implements AutoCloseable {
         node.lostPeerIds,
         ELECTION_TIMEOUT,
         snapshotThresholdBytes,
-        node.getLogMarkerFile());
+        () -> node.mayBeginLog);
   }
 
   void startNode(RaftTestNode node) throws IOException {

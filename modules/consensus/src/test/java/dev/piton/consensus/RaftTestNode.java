@@ -18,6 +18,10 @@ final class RaftTestNode {
   List<String> voterIds;
   Set<String> lostPeerIds = Set.of();
   TlsOptions tls;
+
+  /** As after {@code piton cluster init}, which does not outlast the disk. */
+  volatile boolean mayBeginLog = true;
+
   volatile ListStateMachine machine = new ListStateMachine();
   volatile ReplicatedLog log;
 
@@ -39,11 +43,8 @@ final class RaftTestNode {
     return log.getStatus().role();
   }
 
-  Path getLogMarkerFile() {
-    return directory.resolveSibling(directory.getFileName() + "-markers").resolve("epoch");
-  }
-
   void wipeDisk() throws IOException {
+    mayBeginLog = false;
     machine = new ListStateMachine();
     try (Stream<Path> paths = Files.walk(directory)) {
       for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {

@@ -119,9 +119,8 @@ public final class RepositoryQueries implements Queries {
   }
 
   @Override
-  public void watchChangesets(
-      long afterSequence, List<RepositoryPath> paths, WatchListener listener) {
-    watches.watchChangesets(afterSequence, selectPaths(paths), listener);
+  public void watchChangesets(Revision after, List<RepositoryPath> paths, WatchListener listener) {
+    watches.watchChangesets(watches.resolveSequence(after), selectPaths(paths), listener);
   }
 
   @Override

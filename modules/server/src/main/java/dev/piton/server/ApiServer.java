@@ -1,5 +1,6 @@
 package dev.piton.server;
 
+import dev.piton.server.endpoint.WatchEndpoint;
 import dev.piton.api.Repository;
 import dev.piton.api.query.Queries;
 import dev.piton.config.NodeConfig;
@@ -134,6 +135,8 @@ final class ApiServer implements AutoCloseable {
     return Stream.of(
             new ReadEndpoints(repository).getRoutes(),
             new QueryEndpoints(repository, queries).getRoutes(),
+            new WatchEndpoint(repository, queries, backend.getHistory())
+                .getRoutes(),
             new WriteEndpoints(repository, queries).getRoutes(),
             new RpcEndpoints(repository, backend.getFeedSource()).getRoutes(),
             new NodeEndpoints(backend::getStatus, backend.getHistory(), tokenVerifier, registry)

@@ -1,5 +1,6 @@
 package dev.piton.server;
 
+import java.util.OptionalLong;
 import dev.piton.api.FeedSource;
 import dev.piton.api.HistoryId;
 import dev.piton.api.Repository;
@@ -64,8 +65,8 @@ interface Backend extends AutoCloseable {
   /** Starts using the upstreams or the stores of {@code config}. */
   void updatePeers(NodeConfig config);
 
-  /** Keeps current what the check of tokens needs. Runs periodically, and never blocks. */
-  default void refreshTokenState() {}
+  /** Keeps the node's records and what the check of tokens needs current. It never blocks. */
+  default void runPeriodicTasks() {}
 
   /** Hands this node's duties to others, while it still serves. */
   default void prepareShutdown() throws InterruptedException {}

@@ -1,5 +1,6 @@
 package dev.piton.server;
 
+import java.util.OptionalLong;
 import dev.piton.api.Deadline;
 import dev.piton.api.FeedSource;
 import dev.piton.api.Repository;
@@ -153,7 +154,7 @@ final class CacheBackend implements Backend {
   }
 
   @Override
-  public void refreshTokenState() {
+  public void runPeriodicTasks() {
     clock.saveEstimate();
     if (clock.isInDoubt(Instant.now())) {
       upstream.probeNodes();

@@ -273,7 +273,7 @@ public final class Node {
       } catch (TimeoutException _) {
         server.abortOverdueRequests(backend.getDiskStallTime());
         tokenKeys.saveRevocations();
-        backend.refreshTokenState();
+        backend.runPeriodicTasks();
         reloadPeers(backend::updatePeers);
       }
     }

@@ -1,5 +1,7 @@
 package dev.piton.server;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.OptionalLong;
 import dev.piton.api.FeedSource;
 import dev.piton.api.Repository;
 import dev.piton.client.HttpTransport;
@@ -54,13 +56,14 @@ final class StoreBackend implements Backend {
       Store store,
       StorePeers peers,
       Path checkpointsDirectory,
-      SpaceRecovery spaceRecovery) {
+      SpaceRecovery spaceRecovery,
+      AtomicBoolean mayBeginLog) {
     this.checkpointsDirectory = checkpointsDirectory;
     this.config = config;
     this.store = store;
     this.peers = peers;
     this.spaceRecovery = spaceRecovery;
-    history = new StoreHistory(store);
+    history = new StoreHistory(config, store, mayBeginLog);
     status = new StoreStatusReader(config, store, history);
     handover = new LeadershipHandover(store.getLog(), peers, status::readNodeStatus);
   }
@@ -77,7 +80,8 @@ final class StoreBackend implements Backend {
             config.name(),
             config.getDiskReserveBytes(),
             fatalErrorHandler);
-    ReplicatedLogOptions logOptions = StoreSettings.createLogOptions(config, stateDirectory);
+    AtomicBoolean mayBeginLog = new AtomicBoolean();
+    ReplicatedLogOptions logOptions = StoreSettings.createLogOptions(config, stateDirectory, mayBeginLog::get);
     FileOperations.createDirectory(stateDirectory);
     Path checkpointsDirectory = StoreSettings.getCheckpointsDirectory(stateDirectory);
     FileOperations.deleteRecursively(checkpointsDirectory); // Left by a crash.
@@ -90,7 +94,7 @@ final class StoreBackend implements Backend {
               Store.open(options, machine -> Replica.open(logOptions, machine), peers::getClient),
               peers,
               checkpointsDirectory,
-              new SpaceRecovery(stateDirectory, config.getDiskReserveBytes(), peers));
+              new SpaceRecovery(stateDirectory, config.getDiskReserveBytes(), peers), mayBeginLog);
       backend.spaceRecovery.startMonitor(backend.store.getLog(), fatalErrorHandler);
       return backend;
     } catch (IOException | RuntimeException e) {
@@ -130,14 +134,16 @@ final class StoreBackend implements Backend {
   }
 
   @Override
-  public void refreshTokenState() {
+  public void runPeriodicTasks() {
     peers.probeFailedPeers();
+    history.recordStartedEpoch();
   }
 
   @Override
   public List<Route> getRoutes() {
     List<Route> routes =
         new ArrayList<>(MembershipEndpoints.createStoreRoutes(config, store, peers));
+    routes.add(history.createInitRoute());
     routes.add(
         BackupEndpoint.createStoreRoute(
             store, config.epoch(), checkpointsDirectory.resolve("backup")));

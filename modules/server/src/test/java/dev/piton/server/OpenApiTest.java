@@ -161,7 +161,8 @@ class OpenApiTest {
   }
 
   private void checkStoreOperations() throws Exception {
-    while (!store.getStatus().leader()) {
+    while (!store.getStatus().ready()) {
+      checkCall("POST", "/v1/stores/init", Map.of(), 200);
       Thread.sleep(10); // Bounded by the test's timeout.
     }
     checkCall("POST", "/v1/backup", Map.of("known_files", List.of()), 200);

@@ -1,5 +1,7 @@
 package dev.piton.store;
 
+import dev.piton.api.RestoreService;
+import java.util.OptionalLong;
 import dev.piton.api.Blame;
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
@@ -112,6 +114,7 @@ final class ReplicatedStore implements Store {
     draftRepair = new StaleDraftRepair(storage, logClient);
     services = new StoreServices(logClient, router);
     KeyLookupHandlers.addHandlers(services.getRegistry(), storage, logClient);
+    services.getRegistry().addHandler(RestoreService.READ_SHARED_SEQUENCE, (_, _) -> storage.getMain().findRestoredSequence().orElse(Long.MAX_VALUE));
     versionThread =
         Thread.ofVirtual().name("piton-cluster-version").start(this::awaitHistoryAndVersion);
   }

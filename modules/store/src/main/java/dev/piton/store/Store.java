@@ -1,5 +1,6 @@
 package dev.piton.store;
 
+import java.util.OptionalLong;
 import dev.piton.api.FeedSource;
 import dev.piton.api.HistoryId;
 import dev.piton.api.Repository;

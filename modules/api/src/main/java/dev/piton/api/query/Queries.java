@@ -85,11 +85,17 @@ public interface Queries {
       PageRequest page);
 
   /**
-   * Passes each changeset after {@code afterSequence} that touches {@code paths} to {@code
+   * Passes each changeset after {@code after} that touches {@code paths} to {@code
    * listener}, in order and with none skipped. Returns only by throwing: when the thread is
    * interrupted, the listener throws or the source fails.
    */
-  void watchChangesets(long afterSequence, List<RepositoryPath> paths, WatchListener listener);
+  void watchChangesets(Revision after, List<RepositoryPath> paths, WatchListener listener);
+
+  /** A restored cluster rejects a sequence that it has reused; a changeset id always works. */
+  default void watchChangesets(
+      long afterSequence, List<RepositoryPath> paths, WatchListener listener) {
+    watchChangesets(new Revision.Sequence(afterSequence), paths, listener);
+  }
 
   /**
    * Reapplies {@code draft} and the drafts below it onto {@code onto}, and returns the new top

@@ -15,6 +15,7 @@ import picocli.CommandLine.Parameters;
     name = "deploy",
     description = {
       "Write each node's configuration, keys and systemd unit from a topology file.",
+      "Once the stores of a new deployment have started, run `piton cluster init DIR`.",
       "A second run on the same DIR changes only what differs, and lists what to do on each machine."
     })
 public final class DeployCommand implements Subcommand {

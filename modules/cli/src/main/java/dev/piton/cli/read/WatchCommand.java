@@ -38,12 +38,15 @@ public final class WatchCommand implements Subcommand {
   @Override
   public void run(Invocation invocation) {
     Output output = invocation.getStdout();
-    long startSequence = resolveStart(invocation.getRepository());
+    Revision start =
+        after instanceof Revision.Main
+            ? new Revision.Id(after.resolveId(invocation.getRepository()))
+            : after;
     warnOfAbsentPaths(invocation);
     invocation
         .getQueries()
         .watchChangesets(
-            startSequence,
+            start,
             paths,
             entry -> {
               if (json.isEnabled()) {
@@ -53,21 +56,6 @@ public final class WatchCommand implements Subcommand {
               }
               output.flush();
             });
-  }
-
-  private long resolveStart(Repository repository) {
-    return switch (after) {
-      case Revision.Main _ -> repository.readMain().sequence();
-      case Revision.Sequence(long sequence) -> sequence;
-      case Revision.Id _, Revision.GitCommit _ -> {
-        ChangesetId id = after.resolveId(repository);
-        Long sequence = repository.readChangeset(id).sequence();
-        if (sequence == null || !repository.resolveSequence(sequence).equals(id)) {
-          throw PitonException.notFound("--after=" + id + " is not on main");
-        }
-        yield sequence;
-      }
-    };
   }
 
   private void warnOfAbsentPaths(Invocation invocation) {

@@ -6,7 +6,6 @@ import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.option.LogStorageOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import dev.piton.consensus.jraft.workaround.CompactionBarrier;
-import dev.piton.consensus.storage.LogMarker;
 import dev.piton.consensus.storage.SegmentedLog;
 import dev.piton.consensus.storage.StoredEntry;
 import java.util.List;
@@ -15,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** SOFAJRaft's log storage on a {@link SegmentedLog} of {@link RaftEntry}. */
 record RaftLogStorage(
-    SegmentedLog log, LogMarker marker, ReadStalls readStalls, CompactionBarrier compactionBarrier)
+    SegmentedLog log, ReadStalls readStalls, CompactionBarrier compactionBarrier)
     implements LogStorage {
   @Override
   public boolean init(LogStorageOptions options) {
@@ -62,11 +61,7 @@ record RaftLogStorage(
 
   @Override
   public int appendEntries(List<LogEntry> entries) {
-    int appendedCount = log.appendEntries(entries.stream().map(RaftEntry::new).toList());
-    if (appendedCount > 0) {
-      marker.writeOnce();
-    }
-    return appendedCount;
+    return log.appendEntries(entries.stream().map(RaftEntry::new).toList());
   }
 
   @Override

@@ -77,7 +77,7 @@ final class RaftNode implements GatedReplica {
   }
 
   LogStorage createLogStorage() {
-    return new RaftLogStorage(storage.log, storage.marker, readStalls, compactionBarrier);
+    return new RaftLogStorage(storage.log, readStalls, compactionBarrier);
   }
 
   void setConfiguredStores(List<Voter> stores) {

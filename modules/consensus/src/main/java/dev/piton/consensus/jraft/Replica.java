@@ -168,7 +168,7 @@ public final class Replica implements ReplicatedLog {
     client.suspendLeadershipWhile(raftNode.readStalls::hasStalledRead);
     proposals = new Proposals(lifecycle);
     reads = new PendingReadIndexes(lifecycle);
-    gate = new RecoveryGate(options, raftNode, client, raftNode.divergence, storage.marker);
+    gate = new RecoveryGate(options, raftNode, client, raftNode.divergence);
     administration = new Administration(raftNode, addressBook, lifecycle, gate::probePeer);
     gateThread = Thread.ofPlatform().daemon().name("raft-recovery-gate").unstarted(this::runGate);
     var commitNotifier = new CommitNotifier(client);
@@ -184,9 +184,6 @@ public final class Replica implements ReplicatedLog {
   }
 
   private void start(ReplicatedStateMachine machine) throws IOException {
-    if (storage.getLastPosition().index() > 0) {
-      storage.marker.writeOnce();
-    }
     if (!raftNode.start(nodeOptions)) {
       Throwable cause = lifecycle.getFatalError();
       throw cause instanceof IOException e

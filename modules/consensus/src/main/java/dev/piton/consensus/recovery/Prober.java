@@ -33,7 +33,6 @@ final class Prober {
   private final Set<String> unreachablePeerIds = ConcurrentHashMap.newKeySet();
   private final Set<String> outdatedPeerIds = ConcurrentHashMap.newKeySet();
   private final Map<String, Integer> releases = new ConcurrentHashMap<>();
-  private final Map<String, Boolean> logMarkers = new ConcurrentHashMap<>();
   private volatile boolean starting = true;
 
   Prober(
@@ -41,15 +40,13 @@ final class Prober {
       TransportClient client,
       PeerClocks clocks,
       LossDeclarations declarations,
-      DivergenceDetector divergence,
-      boolean hasLogMarker) {
+      DivergenceDetector divergence) {
     this.nodeId = nodeId;
 
     this.declarations = declarations;
     this.clocks = clocks;
     this.divergence = divergence;
     this.client = client;
-    logMarkers.put(nodeId, hasLogMarker);
   }
 
   /**
@@ -103,11 +100,6 @@ final class Prober {
     return releases.getOrDefault(peerId, 0);
   }
 
-  /** Returns whether {@code storeId}, which may be this one, last reported a log marker. */
-  boolean hasLogMarker(String storeId) {
-    return logMarkers.getOrDefault(storeId, false);
-  }
-
   /** Returns the request's {@code responderIds}. An anonymous one has nothing else. */
   Set<String> receiveRequest(byte[] request) throws IOException {
     var input = RecordCodec.openInput(request);
@@ -149,7 +141,7 @@ final class Prober {
       output.write(state.encode());
       client.getIncarnations().writeTo(output);
       declarations.writeTo(output);
-      output.writeBoolean(hasLogMarker(nodeId));
+      output.writeBoolean(true); // Keeps an empty store of release 0.6.0 from beginning a log.
       output.writeBoolean(true); // To release 0.6.0: no voter runs an earlier release.
     });
   }
@@ -160,7 +152,7 @@ final class Prober {
       PeerState state = PeerState.readFrom(input);
       client.getIncarnations().mergeFrom(input);
       declarations.recordContact(peerId, input);
-      logMarkers.put(peerId, input.readBoolean());
+      var _ = input.readBoolean(); // Release 0.6.0 reports whether it has had a log.
       return state;
     } catch (EOFException e) {
       throw new UncheckedIOException(new OutdatedPeerException(peerId, e));

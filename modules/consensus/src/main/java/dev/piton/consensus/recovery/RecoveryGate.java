@@ -3,7 +3,6 @@ package dev.piton.consensus.recovery;
 import dev.piton.consensus.ReplicatedLog;
 import dev.piton.consensus.ReplicatedLogOptions;
 import dev.piton.consensus.Voter;
-import dev.piton.consensus.storage.LogMarker;
 import dev.piton.consensus.storage.LogPosition;
 import dev.piton.consensus.transport.Incarnations;
 import dev.piton.consensus.transport.TransportClient;
@@ -84,8 +83,7 @@ public final class RecoveryGate {
       ReplicatedLogOptions options,
       GatedReplica replica,
       TransportClient client,
-      DivergenceDetector divergence,
-      LogMarker marker)
+      DivergenceDetector divergence)
       throws IOException {
     this.options = options;
     this.initialVoterIds = options.voters().stream().map(Voter::nodeId).toList();
@@ -99,7 +97,7 @@ public final class RecoveryGate {
         new Contacts(options.dataDirectory().resolve("contacted"), client, declarations);
     this.prober =
         new Prober(
-            options.nodeId(), client, clocks, declarations, divergence, marker.existedAtStart());
+options.nodeId(), client, clocks, declarations, divergence);
   }
 
   /** Returns whether the replica may process Raft messages: the probing phase is over. */
@@ -340,24 +338,23 @@ public final class RecoveryGate {
   }
 
   /**
-   * Returns whether opening could lose the history: no store has a log, but one had. The disks may
-   * then return one at a time, the oldest first, so this process helps no election afterwards.
+   * Returns whether opening could lose a history: no store has a log, and no operator has said that
+   * the cluster is new. The disks may then return one at a time, the oldest first, so this process
+   * helps no election afterwards.
    */
   private boolean checkAllLogsLost(ProbeRound round) {
-    List<String> markedIds =
-        round.states().keySet().stream().filter(prober::hasLogMarker).sorted().toList();
-    if (markedIds.isEmpty() || round.getHighestPosition().index() > 0) {
+    if (options.mayBeginLog().getAsBoolean()) {
+      return false;
+    }
+    if (round.getHighestPosition().index() > 0) {
       return hasSeenAllLogsLost && !round.hasRecoveredQuorum();
     }
     if (!hasSeenAllLogsLost) {
       hasSeenAllLogsLost = true;
-      LOG.error(
-          "stores={} have had a log in this epoch, but every known store is empty. Restart each only"
-              + " with its data directory and current node directory, or restore a backup. To"
-              + " start an empty main instead, stop every node, empty its data directory, and delete"
-              + " each store's file={}",
-          markedIds,
-          options.logMarkerFile());
+      LOG.warn(
+          "every known store is empty. If the deployment is new, run `piton cluster init DIR`."
+              + " Otherwise restart each store with its data directory and current node directory,"
+              + " or restore a backup");
     }
     return true;
   }

@@ -30,7 +30,6 @@ public final class ReplicaStorage implements AutoCloseable {
   public final TermStorage term;
   public final SegmentedLog log;
   public final SnapshotStore snapshots;
-  public final LogMarker marker;
   private final FileChannel lockFile;
   private final Path incompleteMarker;
   private volatile boolean complete;
@@ -46,7 +45,6 @@ public final class ReplicaStorage implements AutoCloseable {
     Path directory = options.dataDirectory();
     FileOperations.createDirectory(directory);
     lockFile = lockDirectory(directory);
-    marker = new LogMarker(options.logMarkerFile());
     incompleteMarker = directory.resolve(INCOMPLETE_MARKER_NAME);
     try {
       long salt = checkIdentity(directory, options.nodeId());

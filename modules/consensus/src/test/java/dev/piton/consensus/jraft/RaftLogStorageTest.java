@@ -49,13 +49,13 @@ class RaftLogStorageTest {
             Set.of(),
             ReplicatedLogOptions.DEFAULT_ELECTION_TIMEOUT,
             2000,
-            null);
+() -> true);
     List<Throwable> failures = new ArrayList<>();
     var expectedTerms = new TreeMap<Long, Long>();
     try (var storage = new ReplicaStorage(options, RaftEntry::decode, failures::add)) {
       var log =
           new RaftLogStorage(
-              storage.log, storage.marker, new ReadStalls(), new CompactionBarrier());
+              storage.log, new ReadStalls(), new CompactionBarrier());
       for (long term = 1; term <= 12; term++) {
         int truncatedCount = 4 * random.nextInt(5);
         List<LogEntry> entries = new ArrayList<>();

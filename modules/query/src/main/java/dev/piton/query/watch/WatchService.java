@@ -1,5 +1,7 @@
 package dev.piton.query.watch;
 
+import dev.piton.model.ChangesetId;
+import dev.piton.api.Revision;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.HistoryEntry;
@@ -40,6 +42,22 @@ public final class WatchService {
   WatchService(Repository repository, Duration stallTimeout) {
     this.repository = repository;
     dispatcher = new Dispatcher(repository, stallTimeout);
+  }
+
+  /** Throws NOT_FOUND for a changeset that is not on main. */
+  public long resolveSequence(Revision after) {
+    return switch (after) {
+      case Revision.Main _ -> repository.readMain().sequence();
+      case Revision.Sequence(long sequence) -> sequence;
+      default -> {
+        ChangesetId id = after.resolveId(repository);
+        Long sequence = repository.readChangeset(id).sequence();
+        if (sequence == null || !repository.resolveSequence(sequence).equals(id)) {
+          throw PitonException.notFound("after=" + id + " is not on main");
+        }
+        yield sequence;
+      }
+    };
   }
 
   /** Implements {@link Queries#watchChangesets}. NOT_FOUND if main is before the sequence. */

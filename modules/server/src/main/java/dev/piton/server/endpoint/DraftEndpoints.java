@@ -79,7 +79,9 @@ final class DraftEndpoints {
   private void serveWatch(Exchange exchange) {
     DraftService drafts = repository.getDrafts();
     List<RepositoryPath> paths = exchange.getQuery().getPaths();
-    long afterId = EventStreamWriter.resolveStart(exchange, drafts::readLastEventId);
+    String start = EventStreamWriter.findStart(exchange);
+    long afterId =
+        start == null ? drafts.readLastEventId() : QueryParameters.parseNumber("after", start);
     exchange.setHeader("Cache-Control", "no-store");
     EventStreamWriter writer =
         new EventStreamWriter(exchange.openEndlessResponse("text/event-stream"));
@@ -90,7 +92,7 @@ final class DraftEndpoints {
           events -> {
             events.events().forEach(event -> writer.sendEvent(event.id(), event.draft()));
             if (events.events().isEmpty()) {
-              writer.acceptHeartbeat(events.throughId());
+              writer.sendHeartbeat(events.throughId(), events.throughId());
             }
           });
     }

@@ -1,5 +1,6 @@
 package dev.piton.server.endpoint;
 
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -17,26 +18,18 @@ import java.util.function.LongSupplier;
  * Writes a watch as server-sent events. A heartbeat has an id and no data: it dispatches no event,
  * and moves the position from which an EventSource reconnects.
  */
-final class EventStreamWriter implements WatchListener {
+final class EventStreamWriter {
   private final OutputStream output;
 
   EventStreamWriter(OutputStream output) {
     this.output = output;
   }
 
-  /** Returns the id after which a watch starts, which by default is {@code currentId}. */
-  static long resolveStart(Exchange exchange, LongSupplier currentId) {
+  /** Returns the position after which a watch starts, if the request has one. */
+  static @Nullable String findStart(Exchange exchange) {
     // An EventSource reconnects to its original URL, and says in this header what it has received.
     String lastEventId = exchange.findHeader("Last-Event-ID");
-    QueryParameters query = exchange.getQuery();
-    return lastEventId != null
-        ? QueryParameters.parseNumber("Last-Event-ID", lastEventId)
-        : query.findText("after") != null ? query.getNumber("after") : currentId.getAsLong();
-  }
-
-  @Override
-  public void acceptChangeset(LogEntry entry) {
-    sendEvent(requireNonNull(entry.sequence()), entry);
+    return lastEventId != null ? lastEventId : exchange.getQuery().findText("after");
   }
 
   /** Streams the entry, since its JSON can be six times as large as its message. */
@@ -50,10 +43,9 @@ final class EventStreamWriter implements WatchListener {
     }
   }
 
-  @Override
-  public void acceptHeartbeat(long throughSequence) {
+  void sendHeartbeat(long throughSequence, long id) {
     try {
-      endMessage(Bodies.WATCH_HEARTBEAT_PREFIX + throughSequence + "\nid: " + throughSequence);
+      endMessage(Bodies.WATCH_HEARTBEAT_PREFIX + throughSequence + "\nid: " + id);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

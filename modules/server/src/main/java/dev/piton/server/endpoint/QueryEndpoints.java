@@ -71,8 +71,7 @@ public final class QueryEndpoints {
             "exclude",
             "pattern",
             "limit",
-            "cursor"),
-        Route.ofGet("/v1/watch", STREAM, this::serveWatch, "after", "path"));
+            "cursor"));
   }
 
   private void serveBlame(Exchange exchange) throws IOException {
@@ -151,18 +150,6 @@ public final class QueryEndpoints {
         paths,
         exchange.getQuery().getFlag("renames"),
         exchange.openResponse("text/plain"));
-  }
-
-  private void serveWatch(Exchange exchange) {
-    QueryParameters query = exchange.getQuery();
-    List<RepositoryPath> paths = query.getPaths();
-    long afterSequence =
-        EventStreamWriter.resolveStart(exchange, () -> repository.readMain().sequence());
-    exchange.setHeader("Cache-Control", "no-store");
-    OutputStream output = exchange.openEndlessResponse("text/event-stream");
-    if (!exchange.isHead()) {
-      queries.watchChangesets(afterSequence, paths, new EventStreamWriter(output));
-    }
   }
 
   static PageRequest getPage(QueryParameters query, int defaultLimit) {

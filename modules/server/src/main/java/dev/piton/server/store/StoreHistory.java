@@ -1,29 +1,52 @@
 package dev.piton.server.store;
 
 import dev.piton.api.HistoryId;
+import dev.piton.config.NodeConfig;
+import dev.piton.model.PitonException;
+import dev.piton.server.admission.RequestClass;
+import dev.piton.server.http.Exchange;
+import dev.piton.server.http.Route;
 import dev.piton.server.http.ServedHistory;
 import dev.piton.store.Store;
+import java.io.IOException;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A store's history. An empty store cannot tell its first start from the loss of its disk, but a
- * cache that requires a history shows that the cluster has had one. Thread-safe.
+ * A store's history. An empty store cannot tell its first start from the loss of its disk, so it
+ * serves nothing until it gets a history from its peers or from {@code piton cluster init}.
+ * Thread-safe.
  */
 public final class StoreHistory implements ServedHistory {
   private static final Logger LOG = LoggerFactory.getLogger(StoreHistory.class);
-
   private static final String EMPTY_STORE_MESSAGE =
-      "this store is empty, but a cache holds a history of its epoch. Unless another store has the"
-          + " data, start this one with its disk, or restore a backup";
+      "this store is empty, and waits for the history of its peers. If the deployment is new, run"
+          + " `piton cluster init DIR`";
 
+  record InitRequest() {}
+
+  private final NodeConfig config;
   private final Store store;
-  private final AtomicBoolean isHistoryRequired = new AtomicBoolean();
+  private final AtomicBoolean mayBeginLog;
+  private final AtomicBoolean isEpochRecorded = new AtomicBoolean();
 
-  public StoreHistory(Store store) {
+  /** A cluster of release 0.6.0 that was never written has a log, but no history id. */
+  private final boolean hasStartedEmpty;
+
+  /** {@code mayBeginLog} is the one in the options of the store's log. */
+  public StoreHistory(NodeConfig config, Store store, AtomicBoolean mayBeginLog) {
+    this.config = config;
     this.store = store;
+    this.mayBeginLog = mayBeginLog;
+    hasStartedEmpty = store.getLog().getStatus().lastLogIndex() == 0;
+    if (hasStartedEmpty && store.isHistoryIdPending()) {
+      mayBeginLog.set(true); // The restored backup had no log entry.
+    } else if (hasStartedEmpty) {
+      LOG.info(EMPTY_STORE_MESSAGE);
+    }
   }
 
   @Override
@@ -32,21 +55,41 @@ public final class StoreHistory implements ServedHistory {
   }
 
   @Override
-  public void recordRequiredHistory(HistoryId required) {
-    if (getHistoryId().isNone()
-        && !store.isHistoryIdPending()
-        && !isHistoryRequired.getAndSet(true)) {
-      LOG.warn(EMPTY_STORE_MESSAGE);
-    }
-  }
-
-  @Override
   public Optional<String> findRejectionReason() {
     if (store.isHistoryIdPending()) {
       return Optional.of("the restored store is waiting for its first leader");
     }
-    return isHistoryRequired.get() && getHistoryId().isNone()
+    return hasStartedEmpty && getHistoryId().isNone()
         ? Optional.of(EMPTY_STORE_MESSAGE)
         : Optional.empty();
+  }
+
+  /** Records once that the epoch has a history on this machine. It never blocks. */
+  public void recordStartedEpoch() {
+    if (!getHistoryId().isNone() && !isEpochRecorded.getAndSet(true)) {
+      Thread.ofPlatform().name("epoch-writer").daemon().start(() -> UsedEpochs.recordStart(config));
+    }
+  }
+
+  public Route createInitRoute() {
+    return Route.ofPost("/v1/stores/init", RequestClass.LAND, this::serveInit);
+  }
+
+  /** Lets an empty store vote, and makes a leader commit the history's id. */
+  private void serveInit(Exchange exchange) throws IOException {
+    var _ = exchange.readAdminBody(InitRequest.class);
+    if (getHistoryId().isNone()) {
+      if (store.getStatus().isLeader()) {
+        store.commitEmptyEntry();
+      } else if (!mayBeginLog.get() && store.getLog().getStatus().lastLogIndex() == 0) {
+        if (UsedEpochs.hasStarted(config)) {
+          throw PitonException.invalidRequest(
+              "store=%s has had a history in epoch=%s".formatted(config.name(), config.epoch()));
+        }
+        mayBeginLog.set(true);
+      }
+    }
+    exchange.setOutcome("history=" + getHistoryId());
+    exchange.sendJson(Map.of());
   }
 }

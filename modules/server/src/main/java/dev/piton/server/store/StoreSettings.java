@@ -1,5 +1,6 @@
 package dev.piton.server.store;
 
+import java.util.function.BooleanSupplier;
 import dev.piton.config.NodeConfig;
 import dev.piton.consensus.ReplicatedLogOptions;
 import dev.piton.consensus.TlsOptions;
@@ -29,7 +30,13 @@ public final class StoreSettings {
         .toList();
   }
 
+  /** Returns the options of a replica that only continues a log. */
   public static ReplicatedLogOptions createLogOptions(NodeConfig config, Path stateDirectory) {
+    return createLogOptions(config, stateDirectory, () -> false);
+  }
+
+  public static ReplicatedLogOptions createLogOptions(
+      NodeConfig config, Path stateDirectory, BooleanSupplier mayBeginLog) {
     NodeConfig.Raft raft = config.getRaft();
     return new ReplicatedLogOptions(
         getLogDirectory(stateDirectory),
@@ -40,11 +47,7 @@ public final class StoreSettings {
         Set.copyOf(raft.lostStores()),
         ReplicatedLogOptions.DEFAULT_ELECTION_TIMEOUT,
         ReplicatedLogOptions.DEFAULT_SNAPSHOT_THRESHOLD_BYTES,
-        getLogMarkerFile(config));
-  }
-
-  static Path getLogMarkerFile(NodeConfig config) {
-    return config.keys().getStartedEpochsDirectory().resolve(config.epoch());
+        mayBeginLog);
   }
 
   static Path getLogDirectory(Path stateDirectory) {

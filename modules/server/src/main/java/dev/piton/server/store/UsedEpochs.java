@@ -1,9 +1,10 @@
 package dev.piton.server.store;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import dev.piton.client.HttpTransport;
 import dev.piton.config.ConfigException;
 import dev.piton.config.NodeConfig;
-import dev.piton.consensus.storage.LogMarker;
 import dev.piton.io.AtomicFiles;
 import dev.piton.io.FileOperations;
 import dev.piton.security.TlsContexts;
@@ -13,10 +14,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
- * Keeps a restore out of an epoch that may already have a history. The record is beside the node's
+ * Keeps a restore or a first start out of an epoch that may already have a history. The record is beside the node's
  * keys, because an operator removes the data directory before each restore.
  */
 final class UsedEpochs {
+  private static final Logger LOG = LoggerFactory.getLogger(UsedEpochs.class);
   private static final String FILE_NAME = "restored-epochs";
 
   private UsedEpochs() {}
@@ -27,7 +29,7 @@ final class UsedEpochs {
     if (readRecord(config).contains(config.epoch())) {
       throw createRejection(config, "has been restored on this machine before", joinStep);
     }
-    if (Files.exists(StoreSettings.getLogMarkerFile(config))) {
+    if (hasStarted(config)) {
       throw createRejection(config, "has already run on this machine", joinStep);
     }
   }
@@ -54,7 +56,34 @@ final class UsedEpochs {
     AtomicFiles.writeText(
         getRecordFile(config), readRecord(config) + config.epoch() + "\n", AtomicFiles.PUBLIC);
     // The store's first start may already lack its volume.
-    LogMarker.writeFile(StoreSettings.getLogMarkerFile(config));
+    writeStartMarker(config);
+  }
+
+  static boolean hasStarted(NodeConfig config) {
+    return Files.exists(getStartMarker(config));
+  }
+
+  /** A read-only node directory must not stop the store. */
+  static void recordStart(NodeConfig config) {
+    try {
+      if (!hasStarted(config)) {
+        writeStartMarker(config);
+      }
+    } catch (IOException e) {
+      LOG.warn(
+          "cannot write file={}, which keeps a restore out of this epoch: {}",
+          getStartMarker(config),
+          e.toString());
+    }
+  }
+
+  private static void writeStartMarker(NodeConfig config) throws IOException {
+    FileOperations.createDirectory(config.keys().getStartedEpochsDirectory());
+    AtomicFiles.writeText(getStartMarker(config), "", AtomicFiles.PUBLIC);
+  }
+
+  private static Path getStartMarker(NodeConfig config) {
+    return config.keys().getStartedEpochsDirectory().resolve(config.epoch());
   }
 
   private static String readRecord(NodeConfig config) throws IOException {

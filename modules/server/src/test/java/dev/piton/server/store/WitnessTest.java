@@ -64,7 +64,7 @@ class WitnessTest {
         Set.of(),
         base.electionTimeout(),
         BLOB_BYTES,
-        null); // Without a marker, emptied stores can create a second history.
+        () -> true); // Emptied stores can create a second history.
   }
 
   private Store openStore(int index) throws IOException {

@@ -19,6 +19,7 @@ final class Keys {
   static final byte[] HAS_CHANGE_RULES = {'r'};
   static final byte[] HISTORY_ID = {'h'};
   static final byte[] RESTORED_INDEX = {'i'};
+  static final byte[] RESTORED_SEQUENCE = {'N'};
   static final byte[] CLUSTER_VERSION = {'V'};
   static final byte[] DRAFT_PREFIX = {'d'};
   static final byte[] BACKLOG_PREFIX = {'b'};

@@ -74,13 +74,25 @@ public final class MainTable {
 
   /** Returns the applied index of the backup from which this state was last restored. */
   public OptionalLong findRestoredIndex() {
-    byte[] value = database.readValue(Column.MAIN, Keys.RESTORED_INDEX);
+    return findNumber(Keys.RESTORED_INDEX);
+  }
+
+  /** Returns the sequence of the first backup from which this history was restored. */
+  public OptionalLong findRestoredSequence() {
+    return findNumber(Keys.RESTORED_SEQUENCE);
+  }
+
+  private OptionalLong findNumber(byte[] key) {
+    byte[] value = database.readValue(Column.MAIN, key);
     return value == null ? OptionalLong.empty() : OptionalLong.of(new Decoder(value).readVarint());
   }
 
   /** Ends the history of the backup that has just been loaded. */
   public void recordRestore(WriteBuffer buffer) {
     setHistoryId(buffer, HistoryId.LEGACY);
+    long sequence = findRestoredSequence().orElse(readTip().sequence());
+    buffer.addRecord(
+        Column.MAIN, Keys.RESTORED_SEQUENCE, new Encoder().writeVarint(sequence).toByteArray());
     buffer.addRecord(
         Column.MAIN,
         Keys.RESTORED_INDEX,

@@ -48,6 +48,10 @@ public final class RunningCommand implements AutoCloseable {
     return new String(readStream("stdout"), UTF_8);
   }
 
+  public String readStderr() {
+    return new String(readStream("stderr"), UTF_8);
+  }
+
   public CommandResult waitForExit() {
     boolean hasExited;
     try {
@@ -55,7 +59,7 @@ public final class RunningCommand implements AutoCloseable {
     } catch (InterruptedException e) {
       throw new AssertionError("interrupted while waiting for " + commandLine, e);
     }
-    String stderr = new String(readStream("stderr"), UTF_8);
+    String stderr = readStderr();
     if (!hasExited) {
       throw new AssertionError(
           commandLine + " exceeded timeout=" + timeout + ", with stderr: " + stderr);

@@ -104,10 +104,18 @@ public final class TestCluster implements AutoCloseable {
     return directory;
   }
 
-  /** Gives a stopped store the node directory of a new machine, so that it can start empty. */
+  /** Gives a stopped store the node directory of a new machine. */
   public void deleteStartedEpochs(TestNode store) throws IOException {
     FileOperations.deleteRecursively(
         LocalCluster.open(directory).readConfig(store.name()).keys().getStartedEpochsDirectory());
+  }
+
+  /** Starts the only, emptied store, after deleting the records that keep it from a new history. */
+  public void beginSecondHistory(TestNode store) throws IOException {
+    deleteStartedEpochs(store);
+    Files.delete(directory.resolve("authority/history.toml"));
+    startNode(store);
+    runClusterCommand("init");
   }
 
   public String getToken() {

@@ -1,5 +1,9 @@
 package dev.piton.systemtests.operations;
 
+import dev.piton.client.PitonClient;
+import java.util.stream.Gatherers;
+import java.io.InputStreamReader;
+import java.io.BufferedReader;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -109,6 +113,7 @@ class BackupTest {
           .isEqualTo(summary.get("sequence").asLong() + 1);
       assertThat(restoredApi.getJson("/v1/drafts").get("after").asLong())
           .isGreaterThan(api.getJson("/v1/drafts").get("after").asLong());
+      assertWatchDetectsRestore(restoredApi, tip, summary.get("sequence").asLong());
       api.postJson("/v1/drafts", createChange("lost"));
       JsonNode lostPage = api.getJson("/v1/drafts?limit=1");
       for (String target :
@@ -349,5 +354,42 @@ class BackupTest {
     byte[] bytes = Files.readAllBytes(file);
     bytes[bytes.length / 2] ^= 1;
     Files.write(file, bytes);
+  }
+
+
+  /** {@code api} has landed one changeset since the restore of {@code backupTip}. */
+  private static void assertWatchDetectsRestore(HttpApi api, String backupTip, long sequence)
+      throws IOException {
+    String stale = "/v1/watch?after=" + (sequence + 1);
+    assertThat(api.sendRequest("GET", stale, new byte[0]).statusCode()).isEqualTo(400);
+    String latest = api.landFiles("watched", Map.of("watched", "1"));
+    try (PitonClient client = PitonClient.connect(api.url(), api.token())) {
+      List<String> first = readFirstEvent(client, Long.toString(sequence));
+      assertThat(readFirstEvent(client, backupTip)).isEqualTo(first);
+      assertThat(readFirstEvent(client, first.getFirst().substring("id: ".length())).getLast())
+          .contains(latest);
+    }
+    try (RunningCommand watch =
+        CLUSTER
+            .createCommand("watch", "--after", backupTip)
+            .withVariable("PITON_URL", api.url())
+            .withVariable("PITON_TOKEN", api.token())
+            .start()) {
+      Polling.waitUntil("the latest changeset", () -> watch.readStdout().contains(latest));
+    }
+  }
+
+  /** Returns the event's id line and data line. */
+  private static List<String> readFirstEvent(PitonClient client, String after) throws IOException {
+    try (BufferedReader reader =
+        new BufferedReader(
+            new InputStreamReader(client.openStream("/v1/watch?after=" + after), UTF_8))) {
+      return reader
+          .lines()
+          .gather(Gatherers.windowSliding(2))
+          .filter(lines -> lines.getLast().startsWith("data: "))
+          .findFirst()
+          .orElseThrow();
+    }
   }
 }

@@ -46,13 +46,9 @@ class DamagedBackupTest {
           .contains("is damaged, as its store was");
       assertThat(restored).doesNotExist();
 
-      // An empty store that a cache has contacted would serve no backup at all.
-      cluster.stopNode(cluster.getNodes("central").getFirst(), Signal.KILL);
-      cluster.stopNode(store, Signal.KILL);
+      cluster.runClusterCommand("down");
       FileOperations.deleteRecursively(store.dataDirectory());
-      cluster.deleteStartedEpochs(store);
-      cluster.startNode(store);
-      cluster.waitUntilReady(store);
+      cluster.beginSecondHistory(store);
       assertRejected(cluster, store, backup, "main lacks changeset=");
 
       assertThat(backup.resolve("manifest")).hasContent(manifest);

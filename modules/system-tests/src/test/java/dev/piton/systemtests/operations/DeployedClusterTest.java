@@ -1,5 +1,6 @@
 package dev.piton.systemtests.operations;
 
+import dev.piton.io.FileOperations;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.cluster.ClusterShape;
@@ -58,6 +59,7 @@ class DeployedClusterTest {
       nodes.add(
           TestCommand.of(Distribution.getExecutable(), "serve", "--config", configFile).start());
     }
+    runPiton("cluster", "init", deployment);
     String token = runPiton("token", "issue", deployment, "--subject", "ci", "--land", ".").strip();
     HttpApi host = new HttpApi(ports.getNode("host-0").url().toString(), token);
     Polling.waitUntil(
@@ -120,6 +122,44 @@ class DeployedClusterTest {
 
     TestCommand.of("cp", "-r", restored.resolve("nodes/host"), scratch.getPath()).runSuccessfully();
     assertThat(nodes.getLast().waitForExit().stderr()).contains("the configuration now has epoch=");
+  }
+
+  @Test
+  void onlyTheFirstInitBeginsAHistory() throws Exception {
+    LocalCluster ports =
+        LocalCluster.create(scratch.getPath().resolve("ports"), ClusterShape.of(1, 0, 0, 1, 0));
+    Files.writeString(topology, formatNode("store", ports.readConfig("store-0")));
+    runPiton("deploy", topology, deployment);
+    String token = runPiton("token", "issue", deployment, "--subject", "ci", "--admin").strip();
+    HttpApi store = new HttpApi(ports.getNode("store-0").url().toString(), token);
+    startEmptyStore(store);
+    assertThat(runPiton("cluster", "status", deployment)).contains("piton cluster init");
+
+    assertThat(runPiton("cluster", "init", deployment)).startsWith("Began history");
+    String tip = store.landFiles("first", Map.of("a", "1"));
+    assertThat(runPiton("cluster", "init", deployment, "--json")).contains("\"action\":\"none\"");
+    assertThat(store.readTip()).isEqualTo(tip);
+
+    nodes.removeFirst().close();
+    FileOperations.deleteRecursively(scratch.getPath().resolve("data-store"));
+    FileOperations.deleteRecursively(scratch.getPath().resolve("store"));
+    startEmptyStore(store);
+    CommandResult second =
+        TestCommand.of(Distribution.getExecutable(), "cluster", "init", deployment).run();
+    assertThat(second.assertExitCode(1).stderr()).contains("every store is empty");
+    assertThat(store.sendRequest("GET", "/v1/main", new byte[0]).statusCode()).isEqualTo(503);
+  }
+
+  private void startEmptyStore(HttpApi api) {
+    Path configFile = copyNodeDirectory("store").resolve("node.toml");
+    RunningCommand store =
+        TestCommand.of(Distribution.getExecutable(), "serve", "--config", configFile).start();
+    nodes.add(store);
+    Polling.waitUntil(
+        "the gate's warning", () -> store.readStderr().contains("run `piton cluster init DIR`. O"));
+    for (String target : List.of("/healthz", "/v1/main")) {
+      assertThat(api.sendRequest("GET", target, new byte[0]).statusCode()).isEqualTo(503);
+    }
   }
 
   /** {@code host} has a token of the revoked key, which every file of {@code old} still has. */

@@ -1,5 +1,6 @@
 package dev.piton.systemtests.operations;
 
+import dev.piton.systemtests.harness.CommandResult;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -38,27 +39,42 @@ class HistoryIdentityTest {
       for (String role : List.of("central", "region")) {
         FileOperations.deleteRecursively(cluster.getNodes(role).getFirst().dataDirectory());
       }
-      cluster.runClusterCommand("up");
+      assertThat(runClusterCommand(cluster, "up").assertExitCode(1).stderr())
+          .contains("every store is empty, but authority/ has history=");
+      for (String role : List.of("store", "central", "region", "host")) {
+        cluster.startNode(cluster.getNodes(role).getFirst());
+      }
+      Polling.waitUntil(
+          "the host and the store to listen",
+          () ->
+              cluster.getApi().getJson("/v1/status").has("name")
+                  && cluster.getApi(store).getJson("/v1/status").has("name"));
 
       expectStatus(cluster.getApi(), "/v1/main", 503);
       assertThat(expectStatus(cluster.getApi(store), "/v1/main", 503)).contains("store is empty");
       expectStatus(cluster.getApi(store), "/healthz", 503);
       expectStatus(cluster.getApi(), "/v1/file?path=a&rev=" + tip, 200);
-      assertThat(cluster.runClusterCommand("status").getStdout())
-          .contains("but the leader has history=null");
+      runClusterCommand(cluster, "init").assertExitCode(1);
 
-      // A history that begins out of the caches' reach is rejected too.
+      // The caches reject a history that an operator begins by force.
       TestNode central = cluster.getNodes("central").getFirst();
       cluster.stopNode(central, Signal.KILL);
+      cluster.stopNode(cluster.getNodes("region").getFirst(), Signal.KILL);
       cluster.stopNode(store, Signal.KILL);
-      cluster.startNode(store);
-      cluster.waitUntilReady(store);
+      byte[] historyRecord = Files.readAllBytes(getHistoryFile(cluster));
+      cluster.beginSecondHistory(store);
+      Files.write(getHistoryFile(cluster), historyRecord);
+      assertThat(runClusterCommand(cluster, "init").assertExitCode(1).stderr())
+          .contains("the stores have history=");
+      cluster.startNode(cluster.getNodes("region").getFirst());
       String foreignTip = cluster.getApi(store).landFiles("second", Map.of("a", "second"));
       cluster.startNode(central);
       cluster.waitUntilReady(central);
       Stream.of("/v1/main", "/v1/file?path=a&rev=" + foreignTip)
           .parallel()
           .forEach(target -> expectStatus(cluster.getApi(), target, 503));
+      assertThat(cluster.runClusterCommand("status").getStdout())
+          .contains("but the leader has history=");
 
       cluster.stopNode(central, Signal.KILL);
       cluster.stopNode(store, Signal.KILL);
@@ -76,11 +92,20 @@ class HistoryIdentityTest {
       TestNode store = cluster.getNodes("store").getFirst();
       cluster.stopNode(cluster.getNodes("central").getFirst(), Signal.KILL);
       String tip = cluster.getApi(store).landFiles("first", Map.of("a", "first"));
+      Path markers = cluster.getDirectory().resolve("nodes/store-0/started-epochs");
+      Polling.waitUntil("the marker", () -> !FileOperations.listDirectory(markers).isEmpty());
       cluster.stopNode(store, Signal.KILL);
       Path disk = Files.move(store.dataDirectory(), cluster.allocatePath());
       cluster.startNode(store);
 
       cluster.waitForLogMessage(store, "every known store is empty");
+      // As after an upgrade that skipped the record.
+      Files.delete(getHistoryFile(cluster));
+      assertThat(runClusterCommand(cluster, "init").assertExitCode(1).stderr())
+          .contains("node=region-0 has history=");
+      cluster.stopNode(cluster.getNodes("region").getFirst(), Signal.KILL);
+      assertThat(runClusterCommand(cluster, "init").assertExitCode(1).stderr())
+          .contains("store=store-0 has had a history");
       expectStatus(cluster.getApi(store), "/v1/main", 503);
 
       cluster.stopNode(store, Signal.KILL);
@@ -88,7 +113,15 @@ class HistoryIdentityTest {
       Files.move(disk, store.dataDirectory());
       cluster.startNode(store);
       cluster.waitUntilReady(store);
+      assertThat(cluster.runClusterCommand("init").getStdout()).startsWith("Recorded history");
       assertThat(cluster.getApi(store).readTip()).isEqualTo(tip);
+
+      cluster.runClusterCommand("down");
+      for (String role : List.of("store", "central", "region", "host")) {
+        FileOperations.deleteRecursively(cluster.getNodes(role).getFirst().dataDirectory());
+      }
+      cluster.runClusterCommand("up");
+      assertThat(cluster.getApi().getJson("/v1/main").get("sequence").asLong()).isZero();
     }
   }
 
@@ -124,6 +157,14 @@ class HistoryIdentityTest {
             .allMatch(store -> readEpoch(cluster.getApi(store)).equals(readEpoch(api)));
       }
     }
+  }
+
+  private static CommandResult runClusterCommand(TestCluster cluster, String subcommand) {
+    return cluster.createCommand("cluster", subcommand, cluster.getDirectory()).run();
+  }
+
+  private static Path getHistoryFile(TestCluster cluster) {
+    return cluster.getDirectory().resolve("authority/history.toml");
   }
 
   private static TestCluster startCluster(int storeCount) {

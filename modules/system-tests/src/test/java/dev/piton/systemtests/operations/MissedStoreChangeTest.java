@@ -1,5 +1,6 @@
 package dev.piton.systemtests.operations;
 
+import dev.piton.cluster.HistoryInitializer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -48,6 +49,7 @@ class MissedStoreChangeTest {
       configureStores(index, 3);
     }
     startStores(0, 1, 2);
+    HistoryInitializer.initializeCluster(cluster.getDirectory());
     waitUntilReady(0, 1, 2);
     changeMembership(Operation.HANDOVER, 0);
     landFile(0, "old");

@@ -19,8 +19,7 @@ class SingleStoreTest {
     LocalCluster cluster =
         LocalCluster.create(scratch.getPath().resolve("cluster"), ClusterShape.of(1, 0, 0, 1, 0));
     try {
-      cluster.startNode("store-0", NodeLauncher.of(Distribution.getExecutable()));
-      cluster.waitUntilReady("store-0", Polling.DEFAULT_TIMEOUT);
+      cluster.start(NodeLauncher.of(Distribution.getExecutable()));
 
       assertThat(cluster.getNode("store-0").logFile())
           .content()

@@ -1,5 +1,6 @@
 package dev.piton.systemtests.operations;
 
+import dev.piton.cluster.HistoryInitializer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -160,6 +161,7 @@ class StoreMembershipTest {
     for (String name : names) {
       cluster.startNode(name, LAUNCHER);
     }
+    HistoryInitializer.initializeCluster(cluster.getDirectory());
     for (String name : names) {
       cluster.waitUntilReady(name, Polling.DEFAULT_TIMEOUT);
     }

@@ -1,5 +1,6 @@
 package dev.piton.sim.local;
 
+import dev.piton.cluster.HistoryInitializer;
 import dev.piton.api.Repository;
 import dev.piton.client.PitonClient;
 import dev.piton.cluster.ClusterShape;
@@ -165,6 +166,7 @@ public final class LocalSimulation {
     for (NodeProcess node : nodes) {
       node.startIfStopped();
     }
+    HistoryInitializer.initializeCluster(cluster.getDirectory());
     Tasks.runAll(nodes, NodeProcess::waitUntilReady);
     setup.put("machine", MachineResources.describeMachine());
     setup.put(

@@ -1,5 +1,6 @@
 package dev.piton.sim.scale;
 
+import dev.piton.cluster.HistoryInitializer;
 import dev.piton.api.Repository;
 import dev.piton.client.PitonClient;
 import dev.piton.cluster.ClusterShape;
@@ -90,6 +91,7 @@ final class MeasuredRepository implements AutoCloseable {
     for (LocalNode store : cluster.getNodes(Role.STORE)) {
       cluster.startNode(store.name(), fixture.getLauncher());
     }
+    HistoryInitializer.initializeCluster(cluster.getDirectory());
     for (LocalNode store : cluster.getNodes(Role.STORE)) {
       cluster.waitUntilReady(store.name(), READY_TIMEOUT);
     }

@@ -11,10 +11,10 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Stores without a log start a cluster only if none of them has had one. */
-class LogMarkerTest {
+/** Stores without a log start a cluster only when they are told to. */
+class FirstStartTest {
   /** Exceeds the 2.5 s for which a store that is configured alone awaits a contact. */
   private static final Duration OBSERVATION_TIME = Duration.ofSeconds(4);
 
@@ -35,8 +35,8 @@ class LogMarkerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 1", "3, 3", "3, 1"})
-  void emptiedStoresWaitUntilADiskReturns(int voterCount, int markerCount) throws Exception {
+  @ValueSource(ints = {1, 3})
+  void emptiedStoresWaitUntilADiskReturns(int voterCount) throws Exception {
     try (var cluster = new RaftTestCluster(directory, voterCount)) {
       cluster.startAll();
       cluster.commitValue("value");
@@ -46,9 +46,6 @@ class LogMarkerTest {
       Path disk = first.copyDisk();
       for (RaftTestNode node : cluster.nodes) {
         node.wipeDisk();
-        if (cluster.nodes.indexOf(node) >= markerCount) {
-          Files.deleteIfExists(node.getLogMarkerFile());
-        }
         cluster.startNode(node);
       }
       assertGatesStayClosed(cluster.nodes);
@@ -110,32 +107,18 @@ class LogMarkerTest {
   }
 
   @Test
-  void markerIsWrittenOnlyBesideALog() throws IOException {
-    try (var cluster = new RaftTestCluster(directory, 2)) {
-      RaftTestNode first = cluster.nodes.getFirst();
-      cluster.startNode(first);
-      cluster.stopNode(first);
-      assertThat(first.getLogMarkerFile()).doesNotExist();
+  void newStoresElectALeaderOnceAMajorityMayBeginALog() throws Exception {
+    try (var cluster = new RaftTestCluster(directory, 3)) {
+      for (RaftTestNode node : cluster.nodes) {
+        node.mayBeginLog = false;
+        cluster.startNode(node);
+      }
+      assertGatesStayClosed(cluster.nodes);
 
-      cluster.startAll();
-      cluster.commitValue("value");
-      cluster.nodes.forEach(cluster::stopNode);
-      // A log of an earlier release has no marker.
-      Files.delete(first.getLogMarkerFile());
-      cluster.startNode(first);
-      assertThat(first.getLogMarkerFile()).exists();
-    }
-  }
+      cluster.nodes.subList(0, 2).forEach(node -> node.mayBeginLog = true);
 
-  @Test
-  void storeRunsIfItsMarkerCannotBeWritten() throws IOException {
-    try (var cluster = new RaftTestCluster(directory, 1)) {
-      RaftTestNode node = cluster.nodes.getFirst();
-      Files.createSymbolicLink(node.getLogMarkerFile().getParent(), directory.resolve("absent"));
-      cluster.startAll();
       cluster.commitValue("value");
-      assertThat(readValues(node)).containsExactly("value");
-      assertThat(node.getLogMarkerFile()).doesNotExist();
+      cluster.nodes.forEach(node -> assertThat(readValues(node)).containsExactly("value"));
     }
   }
 }
