@@ -176,7 +176,8 @@ public final class PitonClient extends HttpRepository implements Queries, AutoCl
   @Override
   public void watchChangesets(Revision after, List<RepositoryPath> paths, WatchListener listener) {
     // A repeated request must not start at a later tip.
-    Revision start = after instanceof Revision.Main ? new Revision.Id(after.resolveId(this)) : after;
+    Revision start =
+        after instanceof Revision.Main ? new Revision.Id(after.resolveId(this)) : after;
     ResumableStream.readStream(
         router, WATCH_STALL_TIMEOUT, new WatchReader(start, paths, listener));
   }

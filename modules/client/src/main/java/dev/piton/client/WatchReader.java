@@ -1,9 +1,8 @@
 package dev.piton.client;
 
-import dev.piton.api.Revision;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
+import dev.piton.api.Revision;
 import dev.piton.api.query.LogEntry;
 import dev.piton.api.query.WatchListener;
 import dev.piton.client.protocol.Bodies;

@@ -1,6 +1,5 @@
 package dev.piton.cluster;
 
-import java.util.Optional;
 import dev.piton.config.ConfigException;
 import dev.piton.config.NodeConfig.KeyFiles;
 import dev.piton.config.Role;
@@ -22,12 +21,13 @@ import java.time.Instant;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /**
- * A cluster's epoch, history id and signing keys, kept in {@code authority/} of a local cluster or a
- * deployment. No node needs this directory.
+ * A cluster's epoch, history id and signing keys, kept in {@code authority/} of a local cluster or
+ * a deployment. No node needs this directory.
  */
 public final class ClusterAuthority {
   private static final String EPOCH_NAME = "epoch.toml";

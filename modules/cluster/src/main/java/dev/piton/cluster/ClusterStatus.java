@@ -78,7 +78,8 @@ public record ClusterStatus(List<NodeStatus> nodes, List<String> problems) {
   }
 
   /** Probes all nodes concurrently, so unresponsive nodes cost one timeout in all. */
-  private static <T> ClusterStatus probeNodes(List<T> targets, boolean isHistoryRecorded, Function<T, Observation> probe) {
+  private static <T> ClusterStatus probeNodes(
+      List<T> targets, boolean isHistoryRecorded, Function<T, Observation> probe) {
     List<Observation> observations;
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       List<CompletableFuture<Observation>> probes =
@@ -147,8 +148,7 @@ public record ClusterStatus(List<NodeStatus> nodes, List<String> problems) {
     ProcessState processState = node.readProcessState();
     Observation observation =
         new Observation(
-            Inventory.Entry.of(node),
-            processState == ProcessState.STOPPED ? null : node.pid());
+            Inventory.Entry.of(node), processState == ProcessState.STOPPED ? null : node.pid());
     observation.state = processState.name().toLowerCase(Locale.ROOT);
     switch (processState) {
       case STOPPED -> observation.problems.add("stopped; see " + node.logFile());

@@ -18,7 +18,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLSocketFactory;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -36,7 +35,9 @@ public final class HistoryInitializer {
   /** What a run did. */
   public enum Action {
     BEGUN,
-    /** The stores had a history that {@code authority/} lacked, as after a restore or an upgrade. */
+    /**
+     * The stores had a history that {@code authority/} lacked, as after a restore or an upgrade.
+     */
     RECORDED,
     NONE
   }
@@ -64,8 +65,8 @@ public final class HistoryInitializer {
   }
 
   /**
-   * Initializes the deployment or the local cluster in {@code directory}, whose stores have started.
-   * Throws UNAVAILABLE if they do not respond in time.
+   * Initializes the deployment or the local cluster in {@code directory}, whose stores have
+   * started. Throws UNAVAILABLE if they do not respond in time.
    *
    * @throws IOException if the stores have lost their history
    */
@@ -180,9 +181,7 @@ public final class HistoryInitializer {
   }
 
   private List<Inventory.Entry> listNodes(Role... roles) {
-    return nodes.stream()
-        .filter(node -> List.of(roles).contains(Role.parse(node.role())))
-        .toList();
+    return nodes.stream().filter(node -> List.of(roles).contains(Role.parse(node.role()))).toList();
   }
 
   /** Asks concurrently, and omits the nodes that do not respond. */

@@ -25,7 +25,8 @@ final class NodeProcesses {
   }
 
   /** Fails as soon as a node exits, quoting the end of its log. */
-  static void waitUntilReady(List<LocalNode> nodes, Preparation preparation, Duration timeout, Consumer<String> progress)
+  static void waitUntilReady(
+      List<LocalNode> nodes, Preparation preparation, Duration timeout, Consumer<String> progress)
       throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     List<LocalNode> pendingNodes = new ArrayList<>(nodes);
@@ -33,7 +34,9 @@ final class NodeProcesses {
     while (true) {
       isPrepared = isPrepared || preparation.runStep();
       // A node is ready only after the upstream, so polling stops at the first that is not.
-      while (isPrepared && !pendingNodes.isEmpty() && NodeProbe.isHealthy(pendingNodes.getFirst())) {
+      while (isPrepared
+          && !pendingNodes.isEmpty()
+          && NodeProbe.isHealthy(pendingNodes.getFirst())) {
         pendingNodes.removeFirst();
       }
       for (LocalNode node : nodes) {

@@ -1,12 +1,11 @@
 package dev.piton.consensus;
 
-import java.util.function.BooleanSupplier;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.function.BooleanSupplier;
 
 /**
  * The configuration of one replica.
@@ -62,7 +61,9 @@ public record ReplicatedLogOptions(
     }
   }
 
-  /** Returns options with the default timeout and threshold and no lost peers, which begin a log. */
+  /**
+   * Returns options with the default timeout and threshold and no lost peers, which begin a log.
+   */
   public static ReplicatedLogOptions of(
       Path dataDirectory,
       String nodeId,

@@ -3,8 +3,6 @@ package dev.piton.consensus;
 import static dev.piton.consensus.RaftTestCluster.readValues;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

@@ -1,6 +1,5 @@
 package dev.piton.server;
 
-import dev.piton.server.endpoint.WatchEndpoint;
 import dev.piton.api.Repository;
 import dev.piton.api.query.Queries;
 import dev.piton.config.NodeConfig;
@@ -13,6 +12,7 @@ import dev.piton.server.endpoint.NodeStatus;
 import dev.piton.server.endpoint.QueryEndpoints;
 import dev.piton.server.endpoint.ReadEndpoints;
 import dev.piton.server.endpoint.RpcEndpoints;
+import dev.piton.server.endpoint.WatchEndpoint;
 import dev.piton.server.endpoint.WriteEndpoints;
 import dev.piton.server.http.ApiHandler;
 import dev.piton.server.http.Authenticator;
@@ -135,8 +135,7 @@ final class ApiServer implements AutoCloseable {
     return Stream.of(
             new ReadEndpoints(repository).getRoutes(),
             new QueryEndpoints(repository, queries).getRoutes(),
-            new WatchEndpoint(repository, queries, backend.getHistory())
-                .getRoutes(),
+            new WatchEndpoint(repository, queries, backend.getHistory()).getRoutes(),
             new WriteEndpoints(repository, queries).getRoutes(),
             new RpcEndpoints(repository, backend.getFeedSource()).getRoutes(),
             new NodeEndpoints(backend::getStatus, backend.getHistory(), tokenVerifier, registry)

@@ -1,6 +1,5 @@
 package dev.piton.server;
 
-import java.util.OptionalLong;
 import dev.piton.api.Deadline;
 import dev.piton.api.FeedSource;
 import dev.piton.api.Repository;

@@ -1,7 +1,5 @@
 package dev.piton.server;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.OptionalLong;
 import dev.piton.api.FeedSource;
 import dev.piton.api.Repository;
 import dev.piton.client.HttpTransport;
@@ -36,6 +34,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 
@@ -81,7 +80,8 @@ final class StoreBackend implements Backend {
             config.getDiskReserveBytes(),
             fatalErrorHandler);
     AtomicBoolean mayBeginLog = new AtomicBoolean();
-    ReplicatedLogOptions logOptions = StoreSettings.createLogOptions(config, stateDirectory, mayBeginLog::get);
+    ReplicatedLogOptions logOptions =
+        StoreSettings.createLogOptions(config, stateDirectory, mayBeginLog::get);
     FileOperations.createDirectory(stateDirectory);
     Path checkpointsDirectory = StoreSettings.getCheckpointsDirectory(stateDirectory);
     FileOperations.deleteRecursively(checkpointsDirectory); // Left by a crash.
@@ -94,7 +94,8 @@ final class StoreBackend implements Backend {
               Store.open(options, machine -> Replica.open(logOptions, machine), peers::getClient),
               peers,
               checkpointsDirectory,
-              new SpaceRecovery(stateDirectory, config.getDiskReserveBytes(), peers), mayBeginLog);
+              new SpaceRecovery(stateDirectory, config.getDiskReserveBytes(), peers),
+              mayBeginLog);
       backend.spaceRecovery.startMonitor(backend.store.getLog(), fatalErrorHandler);
       return backend;
     } catch (IOException | RuntimeException e) {

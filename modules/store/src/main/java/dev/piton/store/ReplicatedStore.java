@@ -1,7 +1,5 @@
 package dev.piton.store;
 
-import dev.piton.api.RestoreService;
-import java.util.OptionalLong;
 import dev.piton.api.Blame;
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
@@ -15,6 +13,7 @@ import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.api.MainRequest;
 import dev.piton.api.Repository;
+import dev.piton.api.RestoreService;
 import dev.piton.api.ServiceCall;
 import dev.piton.api.ServiceRegistry;
 import dev.piton.api.Tip;
@@ -114,7 +113,11 @@ final class ReplicatedStore implements Store {
     draftRepair = new StaleDraftRepair(storage, logClient);
     services = new StoreServices(logClient, router);
     KeyLookupHandlers.addHandlers(services.getRegistry(), storage, logClient);
-    services.getRegistry().addHandler(RestoreService.READ_SHARED_SEQUENCE, (_, _) -> storage.getMain().findRestoredSequence().orElse(Long.MAX_VALUE));
+    services
+        .getRegistry()
+        .addHandler(
+            RestoreService.READ_SHARED_SEQUENCE,
+            (_, _) -> storage.getMain().findRestoredSequence().orElse(Long.MAX_VALUE));
     versionThread =
         Thread.ofVirtual().name("piton-cluster-version").start(this::awaitHistoryAndVersion);
   }

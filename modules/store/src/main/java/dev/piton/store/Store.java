@@ -1,6 +1,5 @@
 package dev.piton.store;
 
-import java.util.OptionalLong;
 import dev.piton.api.FeedSource;
 import dev.piton.api.HistoryId;
 import dev.piton.api.Repository;

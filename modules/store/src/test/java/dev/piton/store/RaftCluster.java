@@ -110,7 +110,7 @@ final class RaftCluster implements AutoCloseable {
             Set.of(),
             ReplicatedLogOptions.DEFAULT_ELECTION_TIMEOUT,
             snapshotThresholdBytes,
-() -> true);
+            () -> true);
     StoreOptions options =
         new StoreOptions(
             directory.resolve(nodeId).resolve("database"), nodeId, 0, fatalErrors::add);

@@ -85,9 +85,9 @@ public interface Queries {
       PageRequest page);
 
   /**
-   * Passes each changeset after {@code after} that touches {@code paths} to {@code
-   * listener}, in order and with none skipped. Returns only by throwing: when the thread is
-   * interrupted, the listener throws or the source fails.
+   * Passes each changeset after {@code after} that touches {@code paths} to {@code listener}, in
+   * order and with none skipped. Returns only by throwing: when the thread is interrupted, the
+   * listener throws or the source fails.
    */
   void watchChangesets(Revision after, List<RepositoryPath> paths, WatchListener listener);
 

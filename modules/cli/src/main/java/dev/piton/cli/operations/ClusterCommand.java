@@ -1,18 +1,18 @@
 package dev.piton.cli.operations;
 
-import java.util.Locale;
-import picocli.CommandLine.Mixin;
-import dev.piton.cli.framework.ProgressReporter;
-import dev.piton.cli.framework.JsonOption;
-import dev.piton.cluster.HistoryInitializer;
 import dev.piton.cli.framework.CommandException;
 import dev.piton.cli.framework.ExitCode;
 import dev.piton.cli.framework.Invocation;
+import dev.piton.cli.framework.JsonOption;
+import dev.piton.cli.framework.ProgressReporter;
 import dev.piton.cli.framework.Subcommand;
+import dev.piton.cluster.HistoryInitializer;
 import dev.piton.cluster.LocalCluster;
 import dev.piton.cluster.NodeLauncher;
 import java.nio.file.Path;
+import java.util.Locale;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** {@code piton cluster}. */

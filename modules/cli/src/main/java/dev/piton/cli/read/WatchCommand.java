@@ -1,12 +1,10 @@
 package dev.piton.cli.read;
 
-import dev.piton.api.Repository;
 import dev.piton.api.Revision;
 import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.JsonOption;
 import dev.piton.cli.framework.Output;
 import dev.piton.cli.framework.Subcommand;
-import dev.piton.model.ChangesetId;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import java.util.ArrayList;

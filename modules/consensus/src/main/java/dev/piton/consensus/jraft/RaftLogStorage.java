@@ -13,8 +13,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** SOFAJRaft's log storage on a {@link SegmentedLog} of {@link RaftEntry}. */
-record RaftLogStorage(
-    SegmentedLog log, ReadStalls readStalls, CompactionBarrier compactionBarrier)
+record RaftLogStorage(SegmentedLog log, ReadStalls readStalls, CompactionBarrier compactionBarrier)
     implements LogStorage {
   @Override
   public boolean init(LogStorageOptions options) {

@@ -95,9 +95,7 @@ public final class RecoveryGate {
         new LossDeclarations(options.dataDirectory().resolve("lost-stores"), options.lostPeerIds());
     this.contacts =
         new Contacts(options.dataDirectory().resolve("contacted"), client, declarations);
-    this.prober =
-        new Prober(
-options.nodeId(), client, clocks, declarations, divergence);
+    this.prober = new Prober(options.nodeId(), client, clocks, declarations, divergence);
   }
 
   /** Returns whether the replica may process Raft messages: the probing phase is over. */

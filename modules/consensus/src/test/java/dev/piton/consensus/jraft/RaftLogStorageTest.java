@@ -49,13 +49,11 @@ class RaftLogStorageTest {
             Set.of(),
             ReplicatedLogOptions.DEFAULT_ELECTION_TIMEOUT,
             2000,
-() -> true);
+            () -> true);
     List<Throwable> failures = new ArrayList<>();
     var expectedTerms = new TreeMap<Long, Long>();
     try (var storage = new ReplicaStorage(options, RaftEntry::decode, failures::add)) {
-      var log =
-          new RaftLogStorage(
-              storage.log, new ReadStalls(), new CompactionBarrier());
+      var log = new RaftLogStorage(storage.log, new ReadStalls(), new CompactionBarrier());
       for (long term = 1; term <= 12; term++) {
         int truncatedCount = 4 * random.nextInt(5);
         List<LogEntry> entries = new ArrayList<>();

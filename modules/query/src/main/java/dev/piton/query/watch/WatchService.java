@@ -1,16 +1,16 @@
 package dev.piton.query.watch;
 
-import dev.piton.model.ChangesetId;
-import dev.piton.api.Revision;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.HistoryEntry;
 import dev.piton.api.HistoryQuery;
 import dev.piton.api.Repository;
 import dev.piton.api.RequestContext;
+import dev.piton.api.Revision;
 import dev.piton.api.query.LogEntry;
 import dev.piton.api.query.Queries;
 import dev.piton.api.query.WatchListener;
+import dev.piton.model.ChangesetId;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.query.read.Interruptions;

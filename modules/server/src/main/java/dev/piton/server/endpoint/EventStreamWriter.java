@@ -1,18 +1,13 @@
 package dev.piton.server.endpoint;
 
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
-import dev.piton.api.query.LogEntry;
-import dev.piton.api.query.WatchListener;
 import dev.piton.client.protocol.Bodies;
 import dev.piton.server.http.Exchange;
-import dev.piton.server.http.QueryParameters;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a watch as server-sent events. A heartbeat has an id and no data: it dispatches no event,

@@ -3,7 +3,6 @@ package dev.piton.server.endpoint;
 import static dev.piton.server.admission.RequestClass.BULK;
 import static dev.piton.server.admission.RequestClass.QUERY;
 import static dev.piton.server.admission.RequestClass.READ;
-import static dev.piton.server.admission.RequestClass.STREAM;
 
 import dev.piton.api.Repository;
 import dev.piton.api.Revision;
@@ -18,7 +17,6 @@ import dev.piton.server.http.Exchange;
 import dev.piton.server.http.QueryParameters;
 import dev.piton.server.http.Route;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;

@@ -1,28 +1,22 @@
 package dev.piton.server.endpoint;
 
-import dev.piton.api.RestoreService;
-import dev.piton.api.HistoryId;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.piton.api.HistoryId;
 import dev.piton.api.Repository;
+import dev.piton.api.RestoreService;
 import dev.piton.api.Revision;
 import dev.piton.api.query.LogEntry;
 import dev.piton.api.query.Queries;
 import dev.piton.api.query.WatchListener;
-import dev.piton.client.PitonClient;
 import dev.piton.client.protocol.Headers;
-import dev.piton.model.ErrorCode;
-import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.server.admission.RequestClass;
 import dev.piton.server.http.Exchange;
 import dev.piton.server.http.Route;
 import dev.piton.server.http.ServedHistory;
-import java.io.IOException;
 import java.util.List;
-import java.util.OptionalLong;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The watch of main, for one history. Thread-safe. */
@@ -39,7 +33,8 @@ public final class WatchEndpoint {
   }
 
   public List<Route> getRoutes() {
-    return List.of(Route.ofGet("/v1/watch", RequestClass.STREAM, this::serveWatch, "after", "path"));
+    return List.of(
+        Route.ofGet("/v1/watch", RequestClass.STREAM, this::serveWatch, "after", "path"));
   }
 
   private WatchPositions readPositions() {

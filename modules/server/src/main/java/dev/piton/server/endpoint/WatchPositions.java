@@ -3,7 +3,6 @@ package dev.piton.server.endpoint;
 import dev.piton.api.HistoryId;
 import dev.piton.api.Revision;
 import dev.piton.model.PitonException;
-import java.util.OptionalLong;
 
 /**
  * The event ids of a watch of main. A restore gives the sequences after its backup to other
@@ -20,8 +19,7 @@ record WatchPositions(long lastSharedSequence, long idOffset) {
   private static final long TAG_COUNT = 900_000;
 
   static WatchPositions of(HistoryId history, long lastSharedSequence) {
-    return new WatchPositions(
-        lastSharedSequence, (1 + history.value() % TAG_COUNT) * TAG_UNIT);
+    return new WatchPositions(lastSharedSequence, (1 + history.value() % TAG_COUNT) * TAG_UNIT);
   }
 
   long getEventId(long sequence) {

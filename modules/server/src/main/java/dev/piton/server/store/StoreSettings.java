@@ -1,6 +1,5 @@
 package dev.piton.server.store;
 
-import java.util.function.BooleanSupplier;
 import dev.piton.config.NodeConfig;
 import dev.piton.consensus.ReplicatedLogOptions;
 import dev.piton.consensus.TlsOptions;
@@ -10,6 +9,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 
 /** Derives a store's directories and log options from its configuration. */
 public final class StoreSettings {

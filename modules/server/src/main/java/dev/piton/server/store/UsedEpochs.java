@@ -1,7 +1,5 @@
 package dev.piton.server.store;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import dev.piton.client.HttpTransport;
 import dev.piton.config.ConfigException;
 import dev.piton.config.NodeConfig;
@@ -12,10 +10,12 @@ import dev.piton.server.endpoint.NodeStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a restore or a first start out of an epoch that may already have a history. The record is beside the node's
- * keys, because an operator removes the data directory before each restore.
+ * Keeps a restore or a first start out of an epoch that may already have a history. The record is
+ * beside the node's keys, because an operator removes the data directory before each restore.
  */
 final class UsedEpochs {
   private static final Logger LOG = LoggerFactory.getLogger(UsedEpochs.class);

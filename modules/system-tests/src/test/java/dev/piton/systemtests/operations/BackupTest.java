@@ -1,12 +1,9 @@
 package dev.piton.systemtests.operations;
 
-import dev.piton.client.PitonClient;
-import java.util.stream.Gatherers;
-import java.io.InputStreamReader;
-import java.io.BufferedReader;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piton.client.PitonClient;
 import dev.piton.cluster.ClusterShape;
 import dev.piton.cluster.LocalCluster;
 import dev.piton.cluster.LocalNode;
@@ -21,7 +18,9 @@ import dev.piton.systemtests.harness.RunningCommand;
 import dev.piton.systemtests.harness.TestCluster;
 import dev.piton.systemtests.harness.TestCommand;
 import dev.piton.systemtests.harness.TestNode;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -34,6 +33,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -355,7 +355,6 @@ class BackupTest {
     bytes[bytes.length / 2] ^= 1;
     Files.write(file, bytes);
   }
-
 
   /** {@code api} has landed one changeset since the restore of {@code backupTip}. */
   private static void assertWatchDetectsRestore(HttpApi api, String backupTip, long sequence)

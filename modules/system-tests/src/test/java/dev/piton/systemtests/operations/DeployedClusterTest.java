@@ -1,11 +1,11 @@
 package dev.piton.systemtests.operations;
 
-import dev.piton.io.FileOperations;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.cluster.ClusterShape;
 import dev.piton.cluster.LocalCluster;
 import dev.piton.config.NodeConfig;
+import dev.piton.io.FileOperations;
 import dev.piton.security.KeyStores;
 import dev.piton.security.TlsContexts;
 import dev.piton.systemtests.harness.CommandResult;

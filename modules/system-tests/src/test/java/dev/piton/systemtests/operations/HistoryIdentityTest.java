@@ -1,11 +1,11 @@
 package dev.piton.systemtests.operations;
 
-import dev.piton.systemtests.harness.CommandResult;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.cluster.LocalCluster;
 import dev.piton.io.FileOperations;
+import dev.piton.systemtests.harness.CommandResult;
 import dev.piton.systemtests.harness.HttpApi;
 import dev.piton.systemtests.harness.Polling;
 import dev.piton.systemtests.harness.Signal;

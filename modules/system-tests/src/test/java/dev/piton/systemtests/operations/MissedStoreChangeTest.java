@@ -1,6 +1,5 @@
 package dev.piton.systemtests.operations;
 
-import dev.piton.cluster.HistoryInitializer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -11,6 +10,7 @@ import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.client.PitonClient;
 import dev.piton.cluster.ClusterShape;
+import dev.piton.cluster.HistoryInitializer;
 import dev.piton.cluster.LocalCluster;
 import dev.piton.cluster.NodeLauncher;
 import dev.piton.config.NodeConfig;

@@ -6,7 +6,6 @@ import dev.piton.cluster.ClusterShape;
 import dev.piton.cluster.LocalCluster;
 import dev.piton.cluster.NodeLauncher;
 import dev.piton.systemtests.harness.Distribution;
-import dev.piton.systemtests.harness.Polling;
 import dev.piton.systemtests.harness.ScratchDirectory;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;

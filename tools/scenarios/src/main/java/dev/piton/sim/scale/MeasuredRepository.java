@@ -1,9 +1,9 @@
 package dev.piton.sim.scale;
 
-import dev.piton.cluster.HistoryInitializer;
 import dev.piton.api.Repository;
 import dev.piton.client.PitonClient;
 import dev.piton.cluster.ClusterShape;
+import dev.piton.cluster.HistoryInitializer;
 import dev.piton.cluster.LocalCluster;
 import dev.piton.cluster.LocalNode;
 import dev.piton.config.Role;
