@@ -384,6 +384,7 @@ One file for each bug: who found it, its cause, the fix, what that cost, and its
 - [N16. Concurrent rebases of many files end a node](bug-n16-rebases-of-many-files-end-a-node.md)
 - [N17. A small rebase over a huge changeset ends a node](bug-n17-small-rebase-ends-a-node.md)
 - [N18. In an outage, a flood of misses ends a host with a full cache](bug-n18-miss-flood-ends-host.md)
+- [N19. Concurrent large checkouts fail on a small host](bug-n19-concurrent-large-checkouts.md)
 - [C1. With local reads, main is stale or goes back after a system suspend](bug-c1-system-suspend.md)
 - [C2. With local reads, main goes back inside a region](bug-c2-shorter-path.md)
 - [C3. With local reads, main is stale after a pause that stops every clock](bug-c3-stopped-clocks.md)

@@ -4,6 +4,7 @@ import dev.piton.model.HeapSizes;
 import dev.piton.model.RepositoryPath;
 import java.time.Duration;
 import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -69,6 +70,17 @@ public interface RequestContext {
    * own, so that small ones do not wait behind it.
    */
   default void expectResponseBytes(long sizeBytes) {}
+
+  /**
+   * Lets a large response wait for capacity as long as other large responses advance. {@code
+   * sender} restarts the client's timeout, or returns false if it cannot.
+   */
+  default void setHeartbeatSender(BooleanSupplier sender) {}
+
+  /**
+   * Names a failure that the body of a successful response reports, for the log and the metrics.
+   */
+  default void reportFailure(Exception failure) {}
 
   /**
    * Throws UNAVAILABLE if the request is past its deadline or its client has disconnected. Work

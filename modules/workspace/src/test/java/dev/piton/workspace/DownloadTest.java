@@ -1,16 +1,20 @@
 package dev.piton.workspace;
 
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.piton.api.Deadline;
 import dev.piton.api.FileEdit;
 import dev.piton.api.MainRequest;
+import dev.piton.api.RequestContext;
 import dev.piton.api.Revision;
 import dev.piton.api.Tip;
 import dev.piton.api.TipBundle;
 import dev.piton.api.Want;
 import dev.piton.model.BlobId;
 import dev.piton.model.CorruptDataException;
+import dev.piton.model.Limits;
 import dev.piton.model.ObjectKind;
 import dev.piton.model.PathSelection;
 import dev.piton.model.PitonException;
@@ -19,6 +23,8 @@ import dev.piton.model.StoredObject;
 import dev.piton.workspace.checkout.Checkout;
 import dev.piton.workspace.checkout.CheckoutRequest;
 import dev.piton.workspace.checkout.Download;
+import dev.piton.workspace.files.MemoryCharge;
+import dev.piton.workspace.files.SystemCalls;
 import dev.piton.workspace.state.Base;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -26,10 +32,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -159,6 +168,64 @@ class DownloadTest {
           repository, new CheckoutRequest(target, List.of(), Revision.main(), false, parent));
       assertThat(TestFiles.readFiles(target)).isEqualTo(FILES);
     }
+  }
+
+  @Test
+  void correctsAnIndexThatWasAlreadyWritten(@TempDir Path parent) throws IOException {
+    Map<String, String> files = new TreeMap<>();
+    for (int index = 0; index < 4000; index++) {
+      files.put("d" + index / 100 + "/f" + index, "file:" + index);
+    }
+    TestRepository repository = new TestRepository();
+    Path target = parent.resolve("job");
+    // The second round corrects the listing of a reused workspace.
+    for (int round = 0; round < 2; round++) {
+      Tip stale = repository.replaceFiles(Map.copyOf(files));
+      files.remove("d0/f" + round);
+      files.putAll(
+          Map.of("a", "file:" + round, "d2/f200", "file:r" + round, "z" + round, "submodule:"));
+      repository.replaceFiles(Map.copyOf(files));
+      repository.forceSpeculationAt(stale);
+
+      Checkout.checkOut(
+          repository, new CheckoutRequest(target, List.of(), Revision.main(), false, parent));
+
+      assertThat(TestFiles.readFiles(target)).isEqualTo(files);
+      try (Workspace workspace =
+          Workspace.open(target, TestRepository::new, SystemCalls.getNative())) {
+        assertThat(workspace.getStatus().scan().changes()).isEmpty();
+      }
+    }
+  }
+
+  @Test
+  void largeCheckoutNeedsNoMoreThanItsReservation(@TempDir Path parent) {
+    TestRepository repository = new TestRepository();
+    repository.replaceFiles(
+        IntStream.range(0, 6000)
+            .boxed()
+            .collect(toMap(index -> index / 100 + "/" + index, _ -> "file:")));
+    AtomicLong heldBytes = new AtomicLong();
+    RequestContext context =
+        new RequestContext() {
+          @Override
+          public Deadline getDeadline() {
+            return Deadline.after(TIMEOUT);
+          }
+
+          @Override
+          public void holdMemory(long sizeBytes) {
+            heldBytes.accumulateAndGet(sizeBytes, Math::max);
+          }
+        };
+    CheckoutRequest request =
+        new CheckoutRequest(parent.resolve("job"), List.of(), Revision.main(), false, parent);
+
+    MemoryCharge.beginCharging()
+        .where(RequestContext.CURRENT, context)
+        .run(() -> Checkout.checkOut(repository, request));
+
+    assertThat(heldBytes.get()).isBetween(1L, (long) Limits.MAX_OBJECT_BYTES);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.piton.cli.dispatch;
 
+import dev.piton.api.RequestContext;
 import dev.piton.cli.framework.CommandException;
 import dev.piton.cli.framework.ExitCode;
 import dev.piton.cli.framework.HostedJob;
@@ -9,6 +10,7 @@ import dev.piton.cli.framework.Subcommand;
 import dev.piton.cli.framework.TerminalText;
 import dev.piton.cli.hosted.HostedCommands;
 import dev.piton.cli.operations.ServeCommand;
+import dev.piton.model.PitonException;
 import java.io.Closeable;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -46,12 +48,16 @@ public final class CommandRunner {
         dispatchCommand(arguments, invocation);
       }
     } catch (HostedJob.DeclinedException e) {
+      RequestContext.getCurrent().reportFailure(e);
       throw e;
     } catch (Exception e) {
       if (invocation.getStdout().isReaderGone()) {
         return SIGPIPE_EXIT_CODE;
       }
       exitCode = ExitCode.forFailure(e);
+      // A usage error quotes its arguments, which may hold a misplaced token.
+      RequestContext.getCurrent()
+          .reportFailure(exitCode == ExitCode.USAGE ? PitonException.invalidRequest("usage") : e);
       printError(
           invocation,
           FailureMessages.describeFailure(e, invocation.getVariable("PITON_DEBUG").isPresent()));

@@ -9,7 +9,6 @@ import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.JsonOption;
 import dev.piton.cli.framework.Subcommand;
 import dev.piton.model.ChangesetId;
-import dev.piton.workspace.Workspace;
 import dev.piton.workspace.commit.Rebases;
 import dev.piton.workspace.state.Base;
 import java.util.List;
@@ -79,13 +78,16 @@ public final class RebaseCommand implements Subcommand {
     if (isNotAsAuthor) {
       throw new CommandException(ExitCode.USAGE, "--not-as-author needs --draft");
     }
-    try (Workspace workspace = Workspaces.openWorkspace(invocation)) {
-      Workspaces.printUpdate(
+    try {
+      Workspaces.runInWorkspace(
           invocation,
-          json,
-          workspace,
-          new Rebases(workspace, invocation.getQueries(), invocation.getCaller(), rights)
-              .rebaseStack(onto, keepsConflicts));
+          workspace ->
+              Workspaces.printUpdate(
+                  invocation,
+                  json,
+                  workspace,
+                  new Rebases(workspace, invocation.getQueries(), invocation.getCaller(), rights)
+                      .rebaseStack(onto, keepsConflicts)));
     } catch (ConflictException e) {
       throw Workspaces.describeConflict("the draft", e);
     }

@@ -67,6 +67,7 @@ public final class AdmissionController implements AutoCloseable {
   private int startingCount;
   private int queuedCount;
   private volatile boolean isClosed;
+  private volatile long largeProgressNanos = System.nanoTime();
   private volatile Runnable cacheEvictor = () -> {};
 
   private AdmissionController(AdmissionLimits limits) {
@@ -213,6 +214,15 @@ public final class AdmissionController implements AutoCloseable {
   private int countDisplacedMisses() {
     long excessBytes = connectionMemory.getHeldBytes() - limits.getConnectionMemoryBytes() / 2;
     return Math.clamp(excessBytes / DISPLACING_BYTES, 0, 3 * limits.getMaxIdleMissCount() / 4);
+  }
+
+  void recordLargeProgress() {
+    largeProgressNanos = System.nanoTime();
+  }
+
+  /** Returns when a response of {@link RequestClass#LARGE} last advanced. */
+  long getLargeProgressNanos() {
+    return largeProgressNanos;
   }
 
   void leaveStartWindow() {
@@ -462,7 +472,8 @@ public final class AdmissionController implements AutoCloseable {
       // A preempted query that waits for its client would not notice.
       long timeoutNanos =
           request.isPreempted() ? SWEEP_INTERVAL_NANOS : limits.stallTimeout().toNanos();
-      if (request.getRequest().getStallNanos() > timeoutNanos) {
+      // A large job may wait for its disk, and would start again from its first file.
+      if (request.getRequest().getStallNanos() > (request.waitsInTurn() ? 3 : 1) * timeoutNanos) {
         abortedCount.increment();
         request.getRequest().abort();
       }

@@ -176,7 +176,7 @@ final class ClassQueue {
       Deque<Waiter> waiters = backlog.waiters();
       waiters.removeIf(waiter -> {
         boolean isExpired =
-            nowNanos - waiter.arrivalNanos() > timeoutNanos
+            (nowNanos - waiter.arrivalNanos() > timeoutNanos && !waiter.request().waitsInTurn())
                 || nowNanos - waiter.request().getDeadline().nanos() >= 0;
         if (isExpired) {
           expired.add(waiter.request());

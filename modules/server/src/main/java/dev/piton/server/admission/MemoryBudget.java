@@ -134,14 +134,7 @@ final class MemoryBudget {
   }
 
   private boolean awaitGrant(Account account, Waiter waiter) {
-    try {
-      var _ =
-          waiter
-              .granted()
-              .await(waiter.request().getDeadline().getRemainingNanos(), TimeUnit.NANOSECONDS);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
+    waiter.request().awaitTurn(timeoutNanos -> awaitLatch(waiter.granted(), timeoutNanos));
     boolean isGranted;
     synchronized (this) {
       isGranted = waiter.granted().getCount() == 0;
@@ -155,6 +148,15 @@ final class MemoryBudget {
     }
     dispatcher.wakeUp();
     return isGranted;
+  }
+
+  private static boolean awaitLatch(CountDownLatch latch, long timeoutNanos) {
+    try {
+      return latch.await(timeoutNanos, TimeUnit.NANOSECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return false;
+    }
   }
 
   String getName() {

@@ -9,6 +9,8 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +38,8 @@ public final class Ticket implements RequestContext {
   private static final long FREE_BYTES = 64 << 10;
 
   private static final long FREE_STREAM_BYTES = 4 << 10;
+
+  private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
 
   /** The content, its copies, and the tables of a diff of short lines. */
   private static final int COMPARISON_SIZE_FACTOR = 16;
@@ -70,7 +74,10 @@ public final class Ticket implements RequestContext {
   private boolean hasBeenServed;
   private boolean hasCompressor;
   private boolean hasUpload;
+  private boolean isSendingHeartbeat;
+  private @Nullable Exception reportedFailure;
   private @Nullable TimeSlices timeSlices;
+  private volatile @Nullable BooleanSupplier heartbeatSender;
 
   /** The failure of {@link #holdMemory}. It also reaches the requests that share a failed load. */
   private static final class MemoryInUseException extends MemoryLimitException {
@@ -111,8 +118,14 @@ public final class Ticket implements RequestContext {
    */
   public void recordResponseProgress(long sentBytes) {
     checkNotPreempted();
+    if (isSendingHeartbeat) {
+      return;
+    }
     deadline = Deadline.after(TIMEOUT);
     expectResponseBytes(sentBytes);
+    if (requestClass == RequestClass.LARGE) {
+      controller.recordLargeProgress();
+    }
     if (requestClass == RequestClass.LARGE
         || (sentBytes > FULL_PRIORITY_BYTES
             && requestClass != RequestClass.STREAM
@@ -120,6 +133,47 @@ public final class Ticket implements RequestContext {
       timeSlices = timeSlices != null ? timeSlices : new TimeSlices();
       timeSlices.yieldIfDue();
     }
+  }
+
+  @Override
+  public void reportFailure(Exception failure) {
+    reportedFailure = failure;
+  }
+
+  public @Nullable Exception findReportedFailure() {
+    return reportedFailure;
+  }
+
+  @Override
+  public void setHeartbeatSender(BooleanSupplier sender) {
+    heartbeatSender = sender;
+  }
+
+  boolean waitsInTurn() {
+    return heartbeatSender != null && requestClass == RequestClass.LARGE;
+  }
+
+  /**
+   * Returns true once {@code wait}, which takes a timeout in nanoseconds, does so by the deadline.
+   */
+  boolean awaitTurn(LongPredicate wait) {
+    while (waitsInTurn() && !deadline.isExpired() && !Thread.currentThread().isInterrupted()) {
+      if (wait.test(Math.min(HEARTBEAT_INTERVAL.toNanos(), deadline.getRemainingNanos()))) {
+        restartDeadline();
+        return true;
+      }
+      isSendingHeartbeat = true;
+      try {
+        if (!Objects.requireNonNull(heartbeatSender).getAsBoolean()) {
+          break;
+        }
+      } finally {
+        isSendingHeartbeat = false;
+      }
+      long extendedNanos = controller.getLargeProgressNanos() + TIMEOUT.toNanos();
+      extendDeadline(Math.max(0, extendedNanos - deadline.nanos()));
+    }
+    return wait.test(request.isAbandoned() ? 0 : deadline.getRemainingNanos());
   }
 
   /**
@@ -498,6 +552,9 @@ public final class Ticket implements RequestContext {
     CompletableFuture<@Nullable PitonException> decision = new CompletableFuture<>();
     readmission = decision;
     if (!controller.resubmitTicket(this)) {
+      if (waitsInTurn()) {
+        awaitTurn(nanos -> Deadline.after(Duration.ofNanos(nanos)).awaitCompletion(decision));
+      }
       // The controller decides by the deadline.
       PitonException rejection = decision.join();
       if (rejection != null) {

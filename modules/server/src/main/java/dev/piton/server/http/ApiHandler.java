@@ -360,7 +360,14 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
       } catch (IOException | RuntimeException | StackOverflowError e) {
         failure = e;
       }
-      if (failure == null) {
+      Exception reported = ticket.findReportedFailure();
+      if (failure == null && reported != null) {
+        completeRequest(
+            reported instanceof PitonException error
+                ? ErrorBody.getStatus(error.getCode())
+                : RequestRecord.COMMAND_FAILED,
+            reported);
+      } else if (failure == null) {
         completeRequest(response.getStatus(), conflict);
       } else if (channel.hasFailed() || response.isCommitted()) {
         abortConnection(failure);

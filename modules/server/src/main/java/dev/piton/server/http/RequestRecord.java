@@ -22,4 +22,7 @@ public record RequestRecord(
     @Nullable Throwable failure) {
   /** Stands for a response that was not completed, as in nginx. */
   public static final int ABORTED = 499;
+
+  /** Stands for a job's command that failed for a cause on the job's side, such as a full disk. */
+  public static final int COMMAND_FAILED = 422;
 }

@@ -147,7 +147,9 @@ class ConflictProceduresTest {
     Path workspace = FIXTURE.checkOut("ignored");
     Files.move(workspace.resolve("ignored/a.log"), workspace.resolve("ignored/b.log"));
 
-    assertThat(runIn(workspace, 0, "land", "-m", "m").stderr())
+    assertThat(runIn(workspace, 3, "land", "-m", "m").stderr())
+        .contains("ignored/a.log", "ignored/b.log");
+    assertThat(runIn(workspace, 0, "land", "-m", "m", "--resolved").stderr())
         .contains("deleted file: ignored/a.log");
   }
 

@@ -54,6 +54,14 @@ class HostedJobTest {
         .withVariable("PITON_URL", CLUSTER.getFirstHost().socketUrl());
   }
 
+  @Test
+  void requestLogHasTheFailureOfAJob() {
+    createScript("mkdir logged; touch logged/file; \"$0\" checkout logged").run().assertExitCode(1);
+
+    CLUSTER.waitForLogMessage(CLUSTER.getFirstHost(), "logged is neither empty nor a workspace");
+    CLUSTER.waitForLogMessage(CLUSTER.getFirstHost(), "\"status\":422");
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

@@ -46,10 +46,12 @@ public final class ContentFetcher {
         listObjects(source, file.blob()).forEach(id -> wants.add(new Want.Single(id)));
         sizeBytes += file.sizeBytes();
       } else if (difference.newValue() != null) {
-        sink.beginFile(difference.path(), difference.newValue());
+        files.add(difference);
       }
       if (++fileCount == differences.size() || wants.size() >= MAX_WANT_COUNT) {
         fetchBatch(source, wants, files, sink);
+        files.forEach(file -> sink.beginFile(file.path(), requireNonNull(file.newValue())));
+        files.clear();
         progress.reportProgress(fileCount, differences.size(), sizeBytes);
       }
     }
@@ -76,10 +78,12 @@ public final class ContentFetcher {
               @Override
               public void visitContent(StoredObject content) {
                 WorkspaceException.checkNotInterrupted();
-                if (remainingBytes <= 0) {
+                // A submodule has no content, and keeps its position among the files.
+                while (remainingBytes <= 0) {
                   TreeDiff.Difference file = files.remove();
                   TreeValue value = requireNonNull(file.newValue());
-                  remainingBytes = value.sizeBytes();
+                  remainingBytes =
+                      value instanceof TreeValue.File ? Math.max(1, value.sizeBytes()) : 0;
                   sink.beginFile(file.path(), value);
                 }
                 remainingBytes -= Manifest.CHUNK_BYTES;

@@ -48,7 +48,13 @@ public final class Download implements AutoCloseable {
   private static final int MAX_CORRECTED_FILE_COUNT = 20_000;
 
   /** For more files, the wait for main is negligible. */
-  static final int MAX_SPECULATIVE_FILE_COUNT = 10_000;
+  private static final int MAX_SPECULATIVE_FILE_COUNT = 10_000;
+
+  /** A speculative walk that has received more files continues, whatever its size. */
+  private static final int MAX_DISCARDED_FILE_COUNT = 500;
+
+  /** Creating a file takes about as long as sending this much. */
+  private static final long FILE_WEIGHT_BYTES = 4 << 10;
 
   private static final int MAX_RETAINED_BYTES = 2 << 20;
 
@@ -227,6 +233,7 @@ public final class Download implements AutoCloseable {
     private RepositoryPath outermostSelected = RepositoryPath.ROOT;
     private long fileCount;
     private long totalFileCount;
+    private long totalBytes;
     private long sizeBytes;
     private long remainingBytes;
 
@@ -267,9 +274,22 @@ public final class Download implements AutoCloseable {
       if (selectedValues.isEmpty() || !path.isBelow(outermostSelected)) {
         outermostSelected = path;
         totalFileCount += value.fileCount();
-        Limits.checkLimit("files count", totalFileCount, maxFileCount);
+        totalBytes += value.sizeBytes();
+        if (fileCount <= MAX_DISCARDED_FILE_COUNT && !isConfirmedTip()) {
+          Limits.checkLimit("files count", totalFileCount, maxFileCount);
+        }
+        if (sink != null && sink.needsContent()) {
+          RequestContext.getCurrent()
+              .expectResponseBytes(totalBytes + FILE_WEIGHT_BYTES * totalFileCount);
+        }
       }
       selectedValues.put(path, value);
+    }
+
+    private boolean isConfirmedTip() {
+      return mainTip != null
+          && mainTip.state() == Future.State.SUCCESS
+          && mainTip.resultNow().tip().changeset().equals(changeset);
     }
 
     @Override

@@ -10,13 +10,16 @@ import dev.piton.workspace.state.EntrySpool;
 import dev.piton.workspace.state.FileVersion;
 import dev.piton.workspace.state.IndexEntry;
 import dev.piton.workspace.state.LockedWorkspace;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 
 /** Lists the files of a checkout without their content. Not thread-safe. */
 final class ListingSink implements FileSink, AutoCloseable {
@@ -25,8 +28,10 @@ final class ListingSink implements FileSink, AutoCloseable {
   /** The values that a version does not determine: submodules and files with a manifest. */
   private final Map<FileVersion, TreeValue> values = new HashMap<>();
 
-  /** Null unless a speculative listing, which is small, is being corrected. */
-  private @Nullable List<IndexEntry> correctedEntries;
+  /** The new sides of a correction of a speculative listing, and every path that it changes. */
+  private final List<IndexEntry> corrections = new ArrayList<>();
+
+  private Set<RepositoryPath> correctedPaths = Set.of();
 
   ListingSink(LockedWorkspace workspace) {
     entries = new EntrySpool(workspace, "target");
@@ -34,11 +39,24 @@ final class ListingSink implements FileSink, AutoCloseable {
 
   /** Returns the files and submodules in order. */
   Iterable<IndexEntry> getEntries() {
-    if (correctedEntries == null) {
+    if (correctedPaths.isEmpty()) {
       return entries;
     }
-    correctedEntries.sort(Comparator.comparing(IndexEntry::path));
-    return correctedEntries;
+    return () -> {
+      Deque<IndexEntry> remaining = new ArrayDeque<>(corrections);
+      Stream<IndexEntry> merged =
+          StreamSupport.stream(entries.spliterator(), false)
+              .filter(entry -> !correctedPaths.contains(entry.path()))
+              .mapMulti((entry, output) -> {
+                while (!remaining.isEmpty()
+                    && remaining.getFirst().path().compareTo(entry.path()) < 0) {
+                  output.accept(remaining.removeFirst());
+                }
+                output.accept(entry);
+              });
+      return Stream.concat(merged, Stream.generate(remaining::poll).takeWhile(Objects::nonNull))
+          .iterator();
+    };
   }
 
   /** {@code entry} is one of {@link #getEntries}. */
@@ -67,11 +85,11 @@ final class ListingSink implements FileSink, AutoCloseable {
   }
 
   private void addEntry(IndexEntry entry) {
-    if (correctedEntries == null) {
+    if (correctedPaths.isEmpty()) {
       entries.appendEntry(entry);
     } else {
       MemoryCharge.addFile(entry.path());
-      correctedEntries.add(entry);
+      corrections.add(entry);
     }
   }
 
@@ -85,19 +103,13 @@ final class ListingSink implements FileSink, AutoCloseable {
 
   @Override
   public void applyDifferences(List<TreeDiff.Difference> differences) {
-    Set<RepositoryPath> paths = FileSink.collectPaths(differences);
-    Iterable<IndexEntry> earlierEntries = getEntries();
-    correctedEntries = new ArrayList<>();
-    for (IndexEntry entry : earlierEntries) {
-      if (!paths.contains(entry.path())) {
-        addEntry(entry);
-      }
-    }
+    correctedPaths = FileSink.collectPaths(differences);
   }
 
   @Override
   public void clear() {
-    correctedEntries = null;
+    corrections.clear();
+    correctedPaths = Set.of();
     entries.close();
   }
 

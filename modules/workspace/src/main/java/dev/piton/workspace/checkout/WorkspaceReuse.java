@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Deadline;
 import dev.piton.api.Repository;
+import dev.piton.api.RequestContext;
 import dev.piton.api.Revision;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeDiff;
 import dev.piton.model.TreeValue;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.DirectoryCursor;
+import dev.piton.workspace.files.FileStatus;
 import dev.piton.workspace.files.MemoryCharge;
 import dev.piton.workspace.files.SystemCallException;
 import dev.piton.workspace.scan.IgnoreRules;
@@ -54,6 +56,11 @@ final class WorkspaceReuse {
 
   private static final Duration CLOCK_POLL_INTERVAL = Duration.ofNanos(500_000);
 
+  /** The heap size of a plan's lists, for each byte of the index, and once they are on disk. */
+  private static final long LIST_SIZE_FACTOR = 32;
+
+  private static final long MAX_LIST_BYTES = 3 << 20;
+
   private final Repository repository;
   private final CheckoutRequest request;
   private final Download download;
@@ -87,6 +94,7 @@ final class WorkspaceReuse {
     this.progress = progress;
     this.workspace = workspace;
     isDamaged = state == null;
+    reserveCapacity();
     keepsOwnDraft = !request.discardsLocalData() && checkUnlandedWork(requireNonNull(state));
     base = download.fetchFiles(plan.target, (_, _, _) -> {});
     startNanos = workspace.readClockNanos();
@@ -104,6 +112,14 @@ final class WorkspaceReuse {
       }
       checkNoLocalData(paths.stream().distinct().toList());
     }
+  }
+
+  /** On a host, waits for the memory of the lists before any work that a shortage would repeat. */
+  private void reserveCapacity() {
+    FileStatus index = workspace.getMetadata().findStatus(Layout.INDEX);
+    long indexBytes = index == null ? 0 : index.sizeBytes();
+    RequestContext.getCurrent().expectResponseBytes(LIST_SIZE_FACTOR * indexBytes);
+    MemoryCharge.holdTransientBytes(Math.min(LIST_SIZE_FACTOR * indexBytes, MAX_LIST_BYTES));
   }
 
   /** Returns the rules after the checkout, so that no file that it keeps is then a local change. */
@@ -304,7 +320,6 @@ final class WorkspaceReuse {
                       doneCount.get() + fileCount,
                       plan.incoming.getCount(),
                       doneBytes.get() + sizeBytes));
-          sink.writeEntries();
           doneCount.addAndGet(batch.size());
           batch.forEach(entry -> doneBytes.addAndGet(entry.version().sizeBytes()));
         });

@@ -78,6 +78,14 @@ public abstract sealed class Directory implements AutoCloseable
   /** Returns null if {@code name} is absent. */
   public abstract @Nullable FileStatus findStatus(String name);
 
+  public final FileStatus getChildStatus(String name) {
+    FileStatus status = findStatus(name);
+    if (status == null) {
+      throw new SystemCallException("stat", describeChild(name), Errno.ENOENT);
+    }
+    return status;
+  }
+
   public final FileStatus getStatus() {
     return requireNonNull(findStatus(""), "an open directory has no status");
   }

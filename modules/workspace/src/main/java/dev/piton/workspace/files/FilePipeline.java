@@ -35,13 +35,17 @@ public interface FilePipeline extends AutoCloseable {
       return new Piece(path, FileMode.SYMLINK, target.length, 0, target.length, () -> target);
     }
 
+    boolean isLast() {
+      return offset + sizeBytes == fileSizeBytes;
+    }
+
     public boolean isWhole() {
       return sizeBytes == fileSizeBytes;
     }
   }
 
   /**
-   * Creates the piece's file and the missing directories above it. If the piece is a whole file or
+   * Creates the piece's file and the missing directories above it. If the piece completes a file or
    * a symlink, {@code listener} receives its status.
    */
   void writePiece(Piece piece, Consumer<FileStatus> listener);

@@ -2,6 +2,7 @@ package dev.piton.workspace.files;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.piton.api.RequestContext;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Limits;
 import dev.piton.model.PitonException;
@@ -95,6 +96,7 @@ public final class JobChannel {
       ByteBuffer.allocate(HEADER_BYTES).order(ByteOrder.LITTLE_ENDIAN);
   private final Queue<Pending> pending = new ArrayDeque<>();
   private int pendingWeight;
+  private boolean isWriting;
 
   /**
    * By handle: the path of a name below it. A handle is reused only once no failure can name it.
@@ -117,6 +119,7 @@ public final class JobChannel {
   public Directory openParent(String path, int effectiveUserId, boolean exists) {
     RemoteDirectory parent = RemoteDirectory.ofParent(this, path, effectiveUserId);
     describers.set(PARENT_HANDLE, parent::describeChild);
+    RequestContext.getCurrent().setHeartbeatSender(this::trySendHeartbeat);
     if (!exists) {
       sendDeferred(new Request(JobOperation.CREATE_PARENT, PARENT_HANDLE, ""));
     }
@@ -305,12 +308,15 @@ public final class JobChannel {
         .putShort((short) name.length)
         .putInt(request.value())
         .putInt(dataBytes);
+    isWriting = true;
     try {
       output.write(header.array());
       output.write(name);
       output.write(request.data(), dataOffset, dataBytes);
     } catch (IOException e) {
       throw recordFailure(e);
+    } finally {
+      isWriting = false;
     }
   }
 
@@ -327,11 +333,28 @@ public final class JobChannel {
     flushOutput();
   }
 
+  /**
+   * As {@link #sendHeartbeat}, from a wait that may be within a write. Returns false if it fails.
+   */
+  private boolean trySendHeartbeat() {
+    try {
+      if (!isWriting) {
+        sendHeartbeat();
+      }
+      return !isWriting;
+    } catch (UncheckedIOException _) {
+      return false;
+    }
+  }
+
   void flushOutput() {
+    isWriting = true;
     try {
       output.flush();
     } catch (IOException e) {
       throw recordFailure(e);
+    } finally {
+      isWriting = false;
     }
   }
 

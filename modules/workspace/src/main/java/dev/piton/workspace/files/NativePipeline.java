@@ -67,8 +67,16 @@ final class NativePipeline implements FilePipeline {
               file.writeAt(piece.offset(), content);
             }
           }
-          FileStatus status = piece.isWhole() ? parent.findStatus(name) : null;
-          return status == null ? () -> {} : () -> listener.accept(status);
+          if (piece.isWhole()) {
+            FileStatus status = parent.getChildStatus(name);
+            return () -> listener.accept(status);
+          }
+          // Every earlier chunk is written when this is called.
+          return () -> {
+            if (piece.isLast()) {
+              listener.accept(deepCursor.ensureParent(piece.path()).getChildStatus(name));
+            }
+          };
         });
   }
 
@@ -166,9 +174,9 @@ final class NativePipeline implements FilePipeline {
 
   @Override
   public void flush() {
-    deepCursor.close();
     batcher.flush();
     reportResults();
+    deepCursor.close();
   }
 
   @Override

@@ -40,7 +40,7 @@ final class RemotePipeline implements FilePipeline {
   @Override
   public void writePiece(Piece piece, Consumer<FileStatus> listener) {
     if (!piece.isWhole()) {
-      writeChunk(piece);
+      writeChunk(piece, listener);
       return;
     }
     JobOperation operation =
@@ -61,7 +61,7 @@ final class RemotePipeline implements FilePipeline {
         });
   }
 
-  private void writeChunk(Piece piece) {
+  private void writeChunk(Piece piece, Consumer<FileStatus> listener) {
     if (chunkedFile == null) {
       chunkedFile =
           cursor
@@ -69,9 +69,10 @@ final class RemotePipeline implements FilePipeline {
               .createFile(piece.path().getName(), piece.mode() == FileMode.EXECUTABLE);
     }
     chunkedFile.writeBytes(piece.content().get());
-    if (piece.offset() + piece.sizeBytes() == piece.fileSizeBytes()) {
+    if (piece.isLast()) {
       closeChunkedFile();
-      confirmOperations();
+      // This also reports a failure of the writes.
+      listener.accept(cursor.ensureParent(piece.path()).getChildStatus(piece.path().getName()));
     }
   }
 
@@ -80,10 +81,6 @@ final class RemotePipeline implements FilePipeline {
       chunkedFile.close();
       chunkedFile = null;
     }
-  }
-
-  private void confirmOperations() {
-    var _ = channel.call(new Request(JobOperation.CONFIRM, 0, ""));
   }
 
   @Override

@@ -1,6 +1,6 @@
 package dev.piton.workspace.gitconfig;
 
-import dev.piton.workspace.state.WorkspaceException;
+import dev.piton.model.PitonException;
 import java.util.Locale;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -106,7 +106,7 @@ final class ConfigParser {
 
   private void checkSyntax(boolean isValid) {
     if (!isValid) {
-      throw new WorkspaceException(
+      throw PitonException.invalidRequest(
           "the Git configuration file=%s is malformed at line=%d, so its ignore rules are unknown"
               .formatted(fileName, Math.max(1, text.substring(0, offset).lines().count())));
     }

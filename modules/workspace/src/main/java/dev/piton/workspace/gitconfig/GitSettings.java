@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.piton.model.Limits;
+import dev.piton.model.PitonException;
 import dev.piton.query.glob.GitPattern;
-import dev.piton.workspace.state.WorkspaceException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -116,7 +116,7 @@ public final class GitSettings {
 
   private void loadFile(Path file, int depth) {
     if (depth > MAX_INCLUDE_DEPTH) {
-      throw new WorkspaceException(
+      throw PitonException.invalidRequest(
           "the Git configuration file=%s exceeds max_include_depth=%d"
               .formatted(file, MAX_INCLUDE_DEPTH));
     }

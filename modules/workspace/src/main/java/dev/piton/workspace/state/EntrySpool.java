@@ -16,8 +16,11 @@ import org.jspecify.annotations.Nullable;
  * under {@code .piton}, so its memory is bounded. Not thread-safe.
  */
 public final class EntrySpool implements Iterable<IndexEntry>, AutoCloseable {
-  /** The estimated heap size of the entries that a list or a batch holds at once. */
+  /** The estimated heap size of the entries that a batch holds at once. */
   static final long MAX_BATCH_BYTES = 1 << 20;
+
+  /** The same for a list, of which a checkout has several. It suffices for a job of 500 files. */
+  private static final long MAX_HELD_BYTES = 256 << 10;
 
   private static final long GENERATION = 1;
 
@@ -51,7 +54,7 @@ public final class EntrySpool implements Iterable<IndexEntry>, AutoCloseable {
 
   public void appendEntry(IndexEntry entry) {
     count++;
-    if (!isOnDisk && sizeBytes >= MAX_BATCH_BYTES) {
+    if (!isOnDisk && sizeBytes >= MAX_HELD_BYTES) {
       metadata.removeFile(fileName);
       isOnDisk = true;
       writer = new IndexWriter(metadata, fileName, GENERATION);

@@ -15,5 +15,8 @@ public enum Section {
   FLOORS,
 
   /** Runs alone, on a cluster of its own and a larger repository. */
-  CACHES
+  CACHES,
+
+  /** Likewise. */
+  WORKSPACES
 }

@@ -13,6 +13,7 @@ import dev.piton.sim.bench.CacheBenchmark;
 import dev.piton.sim.bench.LandSections;
 import dev.piton.sim.bench.Section;
 import dev.piton.sim.bench.StoreClients;
+import dev.piton.sim.bench.WorkspaceBenchmark;
 import dev.piton.sim.generate.RepositoryGenerator;
 import dev.piton.sim.generate.RepositoryShape;
 import java.io.IOException;
@@ -48,14 +49,14 @@ final class BenchCommand implements Subcommand {
       names = "--scale",
       paramLabel = "X",
       description =
-          "Of the generated repository; 1 is 30,000 files and 10,000 commits (default: 1; 10 for the section caches).")
+          "Of the generated repository; 1 is 30,000 files and 10,000 commits (default: 1; 10 for caches and workspaces).")
   @Nullable Double scale;
 
   @Option(
       names = "--backup",
       paramLabel = "DIR",
       description =
-          "For the section caches: a backup of the imported --repository, which replaces the import.")
+          "For the sections caches and workspaces: a backup of the imported --repository, which replaces the import.")
   @Nullable Path backup;
 
   @Option(
@@ -69,7 +70,7 @@ final class BenchCommand implements Subcommand {
       paramLabel = "NAME",
       split = ",",
       description =
-          "Among import, checkout, container, cold, queries, watch, lands, large, hot, aged and floors (default: all of these), or caches alone.")
+          "Among import, checkout, container, cold, queries, watch, lands, large, hot, aged and floors (default: all of these), or caches or workspaces alone.")
   @Nullable List<Section> sections;
 
   @Option(
@@ -131,12 +132,13 @@ final class BenchCommand implements Subcommand {
     if (offeredLandRate != null && !isDeployment) {
       throw PitonException.invalidRequest("--land-rate needs --deployment");
     }
-    if (isCachesSection() && (isDeployment || !List.of(Section.CACHES).equals(sections))) {
+    if (hasLargeRepository() && (isDeployment || Objects.requireNonNull(sections).size() > 1)) {
       throw PitonException.invalidRequest(
-          "the section caches runs alone, and without --deployment");
+          "the sections caches and workspaces run alone, and without --deployment");
     }
-    if (backup != null && (!isCachesSection() || repository == null)) {
-      throw PitonException.invalidRequest("--backup needs --sections caches and --repository");
+    if (backup != null && (!hasLargeRepository() || repository == null)) {
+      throw PitonException.invalidRequest(
+          "--backup needs --sections caches or workspaces, and --repository");
     }
     JgitEnvironment.install(1);
     Consumer<String> steps = ReportOptions.createStepPrinter(invocation);
@@ -167,12 +169,13 @@ final class BenchCommand implements Subcommand {
     }
   }
 
-  private boolean isCachesSection() {
-    return sections != null && sections.contains(Section.CACHES);
+  private boolean hasLargeRepository() {
+    return sections != null
+        && (sections.contains(Section.CACHES) || sections.contains(Section.WORKSPACES));
   }
 
   private RepositoryShape getShape() {
-    return isCachesSection()
+    return hasLargeRepository()
         ? RepositoryShape.ofScale(SEED, Objects.requireNonNullElse(scale, CACHES_SCALE), false)
             .withCommitCount(CACHES_COMMIT_COUNT)
         : RepositoryShape.ofScale(SEED, Objects.requireNonNullElse(scale, 1.0), false);
@@ -207,7 +210,10 @@ final class BenchCommand implements Subcommand {
         steps.accept("Generating a repository");
         RepositoryGenerator.generate(options.repository(), getShape());
       }
-      return isCachesSection()
+      if (List.of(Section.WORKSPACES).equals(sections)) {
+        return WorkspaceBenchmark.runBenchmark(options, backup, steps);
+      }
+      return hasLargeRepository()
           ? CacheBenchmark.runBenchmark(options, backup, steps)
           : Benchmark.runBenchmark(options, steps);
     }
