@@ -17,8 +17,9 @@ The hard part is the opposite requirement: `rm src/x.py` beside `build/lib/x.py`
 | The inode number in the index | Exact for a rename, but ext4 reuses a number at once, a copied workspace has none right, and `mv` on overlayfs copies. Also a new index format |
 | **Birth time against the time of `.piton/state`** | Chosen. A file born after the base was written, and not renamed since, is another inode. An older output is one if it is unchanged since its birth and lacks the recorded fingerprint |
 
-Another inode still counts if it has the name and an edited content (`sed -i` after the move), or if it replaces a whole directory with preserved times or
-the same layout (`mv` across file systems, `cp -r` and `rm -r`).
+Another inode still counts if it has the name and an edited content (`sed -i` after the move), or if it replaces a whole directory with the same layout (`cp -r` and `rm -r`).
+On overlayfs, which containers and mounts use, even the rename of a file makes a new inode; I had assumed that only of directories. There, across file systems and in a
+copied workspace, a file with a preserved modification time is therefore never taken for a copy.
 
 **Wrong guess.** "Unchanged since its birth" first allowed 50 ms between birth and change time, for a copy's `chmod`. A test that moves a file within 50 ms of its
 checkout and then updates passed for a copy. An old file now needs equal change and modification times, or preserved times, which no checkout writes.

@@ -192,16 +192,11 @@ class MissingFilesTest extends WorkspaceFixture {
     assertThat(readMainFiles()).doesNotContainKeys("app/tools/run", newPath);
   }
 
-  @ParameterizedTest
-  @CsvSource({"app/build, false", "app/build/tools, true"})
-  void directoryThatIsMovedByCopyingStopsALand(String target, boolean preservesTimes)
-      throws IOException {
+  @Test
+  void directoryThatIsReplacedByAnIgnoredCopyStopsALand() throws IOException {
     checkOut(TOOLS);
     waitForClockTick();
-    writeFile(target + "/run", LINES);
-    if (preservesTimes) {
-      Files.setLastModifiedTime(getRoot().resolve(target + "/run"), FileTime.fromMillis(0));
-    }
+    writeFile("app/build/run", LINES);
     deleteFile("app/tools");
 
     assertThat(listUnresolved()).containsExactly("app/tools/run");

@@ -16,12 +16,6 @@ class MaskedWorkspaceTest {
 
   @Test
   void hiddenFilesStayOnMain() {
-    String sandbox =
-        "unshare --mount setpriv --bounding-set=-dac_override,-dac_read_search"
-            + " --inh-caps=-dac_override,-dac_read_search ";
-    assumeTrue(
-        TestCommand.of("sh", "-c", sandbox + "true").run().exitCode() == 0,
-        "needs the right to mount");
     CLUSTER.getApi().landFiles("m", Map.of("app/secrets/key", "1", "app/main", "2"));
     String script =
         """
@@ -41,6 +35,37 @@ class MaskedWorkspaceTest {
         "$piton" add --force app/secrets/key; "$piton" land -m confirmed
         """;
 
+    runInSandbox(
+        "unshare --mount setpriv --bounding-set=-dac_override,-dac_read_search"
+            + " --inh-caps=-dac_override,-dac_read_search ",
+        script);
+
+    assertThat(CLUSTER.createCommand("ls", "-r", "app").runSuccessfully().getStdout())
+        .isEqualTo("app/main\n");
+  }
+
+  /** There a move makes a new inode, as a build's copy does. */
+  @Test
+  void moveOnOverlayIsNoDeletion() {
+    CLUSTER
+        .getApi()
+        .landFiles("m", Map.of("layer/.gitignore", "build/", "layer/a", "1", "layer/d/b", "2"));
+    runInSandbox(
+        "unshare --mount ",
+        """
+        mkdir "$WORKSPACE"; mount -t tmpfs tmpfs "$WORKSPACE"; cd "$WORKSPACE"; mkdir lower upper work merged
+        "$0" checkout lower/w layer
+        mount -t overlay -o lowerdir=lower,upperdir=upper,workdir=work overlay merged
+        cd merged/w; mkdir -p layer/build/old; mv layer/a layer/build/renamed; mv layer/d layer/build/old
+        if "$0" land -m m 2>../error; then exit 1; fi
+        grep '"layer/a", "layer/d/b" may have moved' ../error
+        """);
+  }
+
+  private static void runInSandbox(String sandbox, String script) {
+    assumeTrue(
+        TestCommand.of("sh", "-c", sandbox + "true").run().exitCode() == 0,
+        "needs the right to mount");
     TestCommand.of(
             "sh", "-c", sandbox + "bash -exc \"$SCRIPT\" \"$0\"", Distribution.getExecutable())
         .withVariables(CLUSTER.getClientVariables())
@@ -48,8 +73,5 @@ class MaskedWorkspaceTest {
         .withVariable("WORKSPACE", CLUSTER.allocatePath())
         .withVariable("SCRIPT", script)
         .runSuccessfully();
-
-    assertThat(CLUSTER.createCommand("ls", "-r", "app").runSuccessfully().getStdout())
-        .isEqualTo("app/main\n");
   }
 }

@@ -113,7 +113,8 @@ final class StagedIndex implements AutoCloseable {
       Iterable<IndexEntry> entries = superseded::iterateEntries;
       earlier = StreamSupport.stream(entries.spliterator(), false);
     }
-    keepEntries(earlier.filter(entry -> !paths.contains(entry.path()))::iterator);
+    keptEntries =
+        new EntryCursor(earlier.filter(entry -> !paths.contains(entry.path())).iterator());
   }
 
   IndexWriter getWriter() {

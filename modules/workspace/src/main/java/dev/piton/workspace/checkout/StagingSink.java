@@ -102,7 +102,7 @@ public final class StagingSink implements FileSink, AutoCloseable {
             offset,
             content.getSizeBytes(),
             () -> decoder.apply(content)),
-        statusListener::accept);
+        statusListener);
     offset += content.getSizeBytes();
   }
 

@@ -18,6 +18,9 @@ import dev.piton.workspace.state.IndexReader;
 import dev.piton.workspace.state.Layout;
 import dev.piton.workspace.state.LockedWorkspace;
 import dev.piton.workspace.state.WorkspaceState;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -65,6 +68,9 @@ public final class MissingFiles implements AutoCloseable {
   private final Supplier<Repository> repository;
   private final LocalFiles files;
 
+  private final FileStatus stateStatus;
+  private @Nullable Boolean isOnOverlay;
+
   /** Every file of the base was on disk at this time. */
   private final long baseNanos;
 
@@ -84,8 +90,8 @@ public final class MissingFiles implements AutoCloseable {
     this.state = state;
     this.repository = repository;
     this.files = new LocalFiles(workspace.getRoot());
-    this.baseNanos =
-        requireNonNull(workspace.getMetadata().findStatus(Layout.STATE)).changedNanos();
+    this.stateStatus = workspace.getMetadata().getChildStatus(Layout.STATE);
+    this.baseNanos = stateStatus.changedNanos();
   }
 
   /**
@@ -169,7 +175,9 @@ public final class MissingFiles implements AutoCloseable {
     candidate.matchAny(missingByName.getOrDefault(skipped.path().getName(), List.of()));
     long sizeBytes = skipped.status().sizeBytes();
     if (sizeBytes > 0
-        && (skipped.reason() != Reason.IGNORED || !skipped.isCreatedAfter(baseNanos))) {
+        && (skipped.reason() != Reason.IGNORED
+            || !skipped.isCreatedAfter(baseNanos)
+            || mayBeCopiedByMove(skipped))) {
       // The content of an unchanged file is exactly the base's, if it is a tracked file.
       boolean isUnchanged =
           skipped.reason() == Reason.IGNORED && skipped.isUnchangedSince(baseNanos);
@@ -182,6 +190,29 @@ public final class MissingFiles implements AutoCloseable {
           .values()
           .forEach(candidate::matchAny);
     }
+  }
+
+  /**
+   * Returns whether a move may have given {@code file} its new inode: on overlayfs, across file
+   * systems, or in a workspace that was itself copied. Each of those keeps the modification time.
+   */
+  private boolean mayBeCopiedByMove(SkippedFile file) {
+    return file.hasPreservedTimes()
+        && (file.status().device() != stateStatus.device()
+            || stateStatus.modifiedNanos() < stateStatus.createdNanos()
+            || isOnOverlay());
+  }
+
+  private boolean isOnOverlay() {
+    if (isOnOverlay == null) {
+      try {
+        Path root = Path.of(workspace.getRoot().describeChild(""));
+        isOnOverlay = Files.getFileStore(root).type().contains("overlay");
+      } catch (IOException _) {
+        isOnOverlay = true; // Without /proc, the answer that cannot lose a file.
+      }
+    }
+    return isOnOverlay;
   }
 
   /** One that was created after the base is a build's, such as a container's output. */
@@ -223,13 +254,15 @@ public final class MissingFiles implements AutoCloseable {
       }
       if (isCopy) {
         // An editor replaces the inode of a moved file too.
-        return hasSameName
-            && (isEqual(missing) ? mayBeMovedByCopying(missing) : isSimilar(missing));
+        return hasSameName && (isEqual(missing) ? replacesDirectory(missing) : isSimilar(missing));
       }
       return isEqual(missing) || isSimilar(missing);
     }
 
     private boolean isOtherInode(Missing missing) {
+      if (mayBeCopiedByMove(file)) {
+        return false;
+      }
       if (!file.isUnchangedSince(baseNanos)) {
         return file.isCreatedAfter(baseNanos);
       }
@@ -243,20 +276,20 @@ public final class MissingFiles implements AutoCloseable {
     private boolean showsMove(Missing missing, boolean isCopy) {
       return file.reason() == Reason.EXCLUDED
           || directoryMoves.contains(DirectoryMove.of(missing.path(), file.path()))
-          || (!isCopy && file.status().changedNanos() >= baseNanos)
+          || (!isCopy && SkippedFile.isReused(file.status(), baseNanos))
+          || (!isCopy && !file.hasPreservedTimes() && file.status().changedNanos() >= baseNanos)
           || (missing.removedDirectory() != null
               && !file.path().equals(file.entry())
               && SkippedFile.isReused(file.parentStatus(), baseNanos));
     }
 
-    private boolean mayBeMovedByCopying(Missing missing) {
+    /**
+     * Returns whether the skipped entry has the layout of the removed directory, as after a copy.
+     */
+    private boolean replacesDirectory(Missing missing) {
       RepositoryPath directory = missing.removedDirectory();
-      if (directory == null) {
-        return file.hasPreservedTimes()
-            && file.parentStatus().device() != files.getParentDevice(missing.path());
-      }
-      return file.hasPreservedTimes()
-          || missing
+      return directory != null
+          && missing
               .path()
               .toString()
               .substring(directory.toString().length())

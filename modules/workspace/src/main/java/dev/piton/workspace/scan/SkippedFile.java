@@ -118,7 +118,6 @@ record SkippedFile(
     return IndexEntry.computeFingerprint(status) == fingerprint;
   }
 
-  /** {@code mv} copies with the times if it cannot rename, as with a directory on overlayfs. */
   boolean hasPreservedTimes() {
     return status.modifiedNanos() < status.createdNanos();
   }

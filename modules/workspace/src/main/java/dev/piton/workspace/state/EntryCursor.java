@@ -16,7 +16,11 @@ public final class EntryCursor {
   private @Nullable IndexEntry next;
 
   public EntryCursor(Iterable<IndexEntry> source) {
-    entries = source.iterator();
+    this(source.iterator());
+  }
+
+  public EntryCursor(Iterator<IndexEntry> entries) {
+    this.entries = entries;
     next = entries.hasNext() ? entries.next() : null;
   }
 
