@@ -23,6 +23,7 @@
     <module>modules/consensus</module>
     <module>modules/store</module>
     <module>modules/cache</module>
+    <module>modules/remote</module>
     <module>modules/security</module>
     <module>modules/config</module>
     <module>modules/server</module>
@@ -96,6 +97,11 @@
       <dependency>
         <groupId>dev.piton</groupId>
         <artifactId>piton-cache</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.piton</groupId>
+        <artifactId>piton-remote</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

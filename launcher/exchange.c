@@ -17,13 +17,14 @@
 enum { INPUT_BUFFER_BYTES = 32 << 10, EAGER_SEND_BYTES = 32 << 10, MAX_ERROR_BYTES = 16 << 10 };
 
 struct buffer pending_replies;
+int exchange_timeout_seconds = HOST_TIMEOUT_SECONDS;
 
 static int connection = -1;
 static struct buffer output;
 static size_t sent_size;
 static char input[INPUT_BUFFER_BYTES];
 static size_t input_start, input_end;
-static bool is_chunked, is_timed_out;
+static bool is_chunked, has_last_chunk, is_timed_out;
 /* Of the current chunk, or of a body that has a length. */
 static size_t remaining_size;
 
@@ -56,7 +57,7 @@ static size_t receive_available(void *bytes, size_t size) {
     if (advance_batches()) continue;
     send_output();
     struct pollfd events = {.fd = connection, .events = POLLIN | (output.size > 0 ? POLLOUT : 0)};
-    is_timed_out = poll(&events, 1, HOST_TIMEOUT_SECONDS * 1000) == 0;
+    is_timed_out = poll(&events, 1, exchange_timeout_seconds * 1000) == 0;
     if (is_timed_out) return 0;
   }
 }
@@ -86,18 +87,26 @@ static bool receive_line(char *line, size_t capacity) {
   return false;
 }
 
-bool receive_body(void *bytes, size_t size) {
-  for (size_t offset = 0; offset < size;) {
-    if (remaining_size == 0) {
-      char line[32] = "";
-      while (is_chunked && line[0] == '\0' && receive_line(line, sizeof line)) continue;
-      remaining_size = strtoul(line, NULL, 16);
-      if (remaining_size == 0) return false;
+/* Returns 0 at the end of the body, and after a failure. */
+size_t receive_body_part(void *bytes, size_t size) {
+  if (remaining_size == 0 && is_chunked && !has_last_chunk) {
+    char line[32] = "";
+    while (line[0] == '\0') {
+      if (!receive_line(line, sizeof line)) return 0;
     }
-    size_t count = receive_part((char *)bytes + offset, size - offset < remaining_size ? size - offset : remaining_size);
-    if (count == 0) return false;
-    offset += count;
-    remaining_size -= count;
+    remaining_size = strtoul(line, NULL, 16);
+    has_last_chunk = remaining_size == 0;
+  }
+  size_t count = remaining_size == 0 ? 0 : receive_part(bytes, size < remaining_size ? size : remaining_size);
+  remaining_size -= count;
+  return count;
+}
+
+bool is_body_complete(void) { return is_chunked ? has_last_chunk : remaining_size == 0; }
+
+bool receive_body(void *bytes, size_t size) {
+  for (size_t offset = 0, count; offset < size; offset += count) {
+    if ((count = receive_body_part((char *)bytes + offset, size - offset)) == 0) return false;
   }
   return true;
 }
@@ -114,8 +123,17 @@ static int receive_status(void) {
   return STATUS_LOST;
 }
 
-/* Sends pending_replies as the start of the body, and returns the status. Sets errno if unreachable. */
 int open_exchange(const char *socket_path, const char *token, const char *command, bool is_duplex) {
+  char head[128];
+  snprintf(head, sizeof head, "POST " COMMAND_PATH "%s HTTP/1.1", command);
+  return open_request(socket_path, token, head, is_duplex);
+}
+
+/*
+ * Sends head, the request line and any headers, and pending_replies as the start of the body. Returns the
+ * status. Sets errno if unreachable.
+ */
+int open_request(const char *socket_path, const char *token, const char *head, bool is_duplex) {
   struct sockaddr_un address = {.sun_family = AF_UNIX};
   if (strlen(socket_path) >= sizeof address.sun_path) {
     errno = ENAMETOOLONG;
@@ -129,9 +147,8 @@ int open_exchange(const char *socket_path, const char *token, const char *comman
   if (connect(connection, (struct sockaddr *)&address, sizeof address) != 0) return STATUS_UNREACHABLE;
   set_cancelled_connection(connection, SHUT_RDWR);
 
-  append_text("POST " COMMAND_PATH);
-  append_text(command);
-  append_text(" HTTP/1.1\r\nHost: localhost\r\nTransfer-Encoding: chunked\r\nAuthorization: Bearer ");
+  append_text(head);
+  append_text("\r\nHost: localhost\r\nTransfer-Encoding: chunked\r\nAuthorization: Bearer ");
   append_text(token);
   append_text("\r\n\r\n");
   frame_replies();
@@ -167,5 +184,5 @@ void close_exchange(void) {
   if (connection >= 0) close(connection);
   connection = -1;
   pending_replies.size = output.size = sent_size = input_start = input_end = remaining_size = 0;
-  is_chunked = is_timed_out = false;
+  is_chunked = has_last_chunk = is_timed_out = false;
 }

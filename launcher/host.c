@@ -51,7 +51,7 @@ static void set_failure(int exit_code, const char *first, const char *second) {
 }
 
 /* Returns a copy of the text before any of separators, without white space around it. */
-static char *copy_field(const char *text, const char *separators) {
+char *copy_field(const char *text, const char *separators) {
   if (text == NULL) text = "";
   while (isspace((unsigned char)*text)) text++;
   size_t length = strcspn(text, separators);
@@ -178,14 +178,14 @@ static bool is_hosted(char **arguments) {
   return has_revisions && is_listed(arguments[0], HOSTED_COMMANDS, LENGTH(HOSTED_COMMANDS));
 }
 
-static bool is_token_valid(const char *token) {
+bool is_token_valid(const char *token) {
   const char *end = token;
   while (*end > ' ' && *end < 0x7f) end++;
   return end > token && *end == '\0';
 }
 
 /* Returns the first of urls if it is a socket's, and otherwise NULL. */
-static const char *parse_socket_url(const char *urls) {
+const char *parse_socket_url(const char *urls) {
   char *url = copy_field(urls, ",");
   /* A JVM drops these from a path. */
   for (size_t length = strlen(url); length > 0 && url[length - 1] == '/';) url[--length] = '\0';

@@ -48,6 +48,9 @@ bool is_mount_command(const char *name);
 /* mount.c: lets the host's helper mount on the directory, or unmount it. */
 void offer_directory(int directory);
 
+/* git_remote.c: runs as git-remote-piton, and returns the exit code. */
+int run_git_remote(char **arguments);
+
 /* sandbox.c: whether no resource limit would be divided among the commands of a daemon. */
 bool has_shareable_limits(void);
 

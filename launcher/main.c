@@ -144,6 +144,7 @@ static void open_closed_standard_streams(void) {
 
 int main(int argument_count, char **arguments) {
   if (argument_count < 1) return EXIT_ERROR;
+  if (strcmp(basename(arguments[0]), "git-remote-piton") == 0) return run_git_remote(arguments + 1);
   char home[PATH_MAX];
   char java_script[PATH_MAX + sizeof "/libexec/piton-java"] = "";
   if (find_home(arguments[0], home)) strcpy(stpcpy(java_script, home), "/libexec/piton-java");

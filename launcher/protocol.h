@@ -87,12 +87,21 @@ void free_buffer(struct buffer *buffer);
 size_t begin_reply(struct buffer *replies);
 void end_reply(struct buffer *replies, size_t start, int result);
 
+/* host.c: the parts of PITON_URL and PITON_TOKEN. */
+char *copy_field(const char *text, const char *separators);
+const char *parse_socket_url(const char *urls);
+bool is_token_valid(const char *token);
+
 /* exchange.c: one HTTP request whose body and response are both streamed. */
 enum { STATUS_UNREACHABLE = -1, STATUS_LOST = -2 };
 /* Longer than the 10 seconds within which a node responds, so that the node's own error arrives. */
 enum { HOST_TIMEOUT_SECONDS = 12 };
 extern struct buffer pending_replies;
 int open_exchange(const char *socket_path, const char *token, const char *command, bool is_duplex);
+extern int exchange_timeout_seconds;
+int open_request(const char *socket_path, const char *token, const char *head, bool is_duplex);
+size_t receive_body_part(void *bytes, size_t size);
+bool is_body_complete(void);
 bool receive_body(void *bytes, size_t size);
 void read_error_message(struct buffer *message);
 void defer_cancellation(bool is_deferred);

@@ -36,6 +36,10 @@
       <artifactId>piton-query</artifactId>
     </dependency>
     <dependency>
+      <groupId>dev.piton</groupId>
+      <artifactId>piton-remote</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.github.luben</groupId>
       <artifactId>zstd-jni</artifactId>
     </dependency>

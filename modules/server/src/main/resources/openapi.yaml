@@ -770,7 +770,7 @@ components:
               time: {$ref: '#/components/schemas/Time'}
     Changeset:
       type: object
-      required: [changeset, sequence, parent, root, author, subject, proposer, time, message, state, change, landed_as, git_commit, draft, require_unchanged, file_count, files, next]
+      required: [changeset, sequence, parent, root, author, subject, proposer, time, message, state, change, landed_as, git_commit, git_id, draft, require_unchanged, file_count, files, next]
       properties:
         changeset: {$ref: '#/components/schemas/Id'}
         sequence: {$ref: '#/components/schemas/Sequence'}
@@ -789,6 +789,9 @@ components:
         message: {type: string}
         git_commit:
           type: [string, 'null']
+        git_id:
+          type: [string, 'null']
+          description: The commit id under which Git clients get it. Null for sequence 0, and if no store provides it within 3 s.
         draft: {$ref: '#/components/schemas/OptionalId'}
         require_unchanged:
           type: array

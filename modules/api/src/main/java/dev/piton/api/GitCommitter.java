@@ -1,15 +1,13 @@
 package dev.piton.api;
 
 import dev.piton.model.Description;
+import dev.piton.model.git.GitIdentity;
 import java.time.Instant;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** The committer that a changeset keeps of the Git commit from which it was imported. */
 public final class GitCommitter {
-  /** The extension that holds the commit's committer header, if it differs from the author. */
-  public static final String EXTENSION = "git.committer";
-
   private static final Pattern HEADER_END = Pattern.compile("> ([0-9]{1,14}) [+-][0-9]{4}$");
 
   private GitCommitter() {}
@@ -19,7 +17,9 @@ public final class GitCommitter {
    * can be long before its parent's.
    */
   public static Instant getCommitTime(Description description) {
-    Matcher header = HEADER_END.matcher(description.extensions().getOrDefault(EXTENSION, ""));
+    Matcher header =
+        HEADER_END.matcher(
+            description.extensions().getOrDefault(GitIdentity.COMMITTER_EXTENSION, ""));
     return header.find()
         ? Instant.ofEpochSecond(Long.parseLong(header.group(1)))
         : description.time().toInstant();

@@ -98,6 +98,11 @@ public interface Repository extends ObjectSource {
   /** Creates a durable changeset off main, whose parent is the change's base. */
   ChangesetId createDraft(Caller caller, Change change);
 
+  /** Returns the map to Git's objects, without a request. */
+  default GitIndex getGitIndex() {
+    return new GitIndexService(this);
+  }
+
   /** Returns the draft index, without a request. */
   DraftService getDrafts();
 

@@ -2,10 +2,13 @@ package dev.piton.api;
 
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Digest;
+import dev.piton.model.ErrorCode;
 import dev.piton.model.GitCommitId;
 import dev.piton.model.PitonException;
+import dev.piton.model.git.GitId;
+import java.util.List;
 
-/** A name for a changeset: main, an id, a sequence number or an imported Git commit. */
+/** A name for a changeset: main, an id, a sequence number or a Git commit. */
 public sealed interface Revision {
   static Revision main() {
     return new Main();
@@ -38,6 +41,30 @@ public sealed interface Revision {
     @Override
     public String toString() {
       return PREFIX + commit;
+    }
+
+    /** An imported commit resolves without the Git index, which may lag or not exist yet. */
+    private ChangesetId resolveCommit(Repository repository) {
+      GitId id = GitId.findValid(commit);
+      GitIndex index = repository.getGitIndex();
+      GitObject object = id == null ? null : index.peekObject(id);
+      if (object instanceof GitObject.Commit cached && cached.changeset() != null) {
+        return cached.changeset();
+      }
+      try {
+        return repository.resolveGitCommit(commit);
+      } catch (PitonException e) {
+        if (e.getCode() != ErrorCode.NOT_FOUND || id == null) {
+          throw e;
+        }
+      }
+      if (index.findObjects(List.of(id), true).getFirst() instanceof GitObject.Commit found
+          && found.changeset() != null) {
+        return found.changeset();
+      }
+      throw PitonException.notFound(
+          "rev=%s is not the commit of a changeset or a draft; one of a side branch has none"
+              .formatted(this));
     }
   }
 
@@ -82,7 +109,7 @@ public sealed interface Revision {
       case Main _ -> repository.readMain().changeset();
       case Id id -> id.id();
       case Sequence sequence -> repository.resolveSequence(sequence.sequence());
-      case GitCommit commit -> repository.resolveGitCommit(commit.commit());
+      case GitCommit commit -> commit.resolveCommit(repository);
     };
   }
 }

@@ -5,6 +5,8 @@ import dev.piton.api.Caller;
 import dev.piton.api.Change;
 import dev.piton.api.DraftService;
 import dev.piton.api.FeedSource;
+import dev.piton.api.GitIndex;
+import dev.piton.api.GitIndexService;
 import dev.piton.api.HistoryEntry;
 import dev.piton.api.HistoryQuery;
 import dev.piton.api.LandRequest;
@@ -24,6 +26,7 @@ import dev.piton.cache.objects.ObjectCache;
 import dev.piton.cache.tip.MainReader;
 import dev.piton.cache.tip.TipTracker;
 import dev.piton.cache.upstream.CacheDrafts;
+import dev.piton.cache.upstream.CachedGitIndex;
 import dev.piton.cache.upstream.ResultCache;
 import dev.piton.cache.upstream.Upstream;
 import dev.piton.model.BlobId;
@@ -65,6 +68,7 @@ public abstract sealed class CacheRepository implements Repository, AutoCloseabl
   final MainReader mainReader;
   private final ObjectLoader loader;
   private final DraftService drafts;
+  private final CachedGitIndex gitIndex;
   private final ServiceRegistry services = new ServiceRegistry();
   private final ResultCache<Long, ChangesetId> changesetsBySequence;
   private final ResultCache<GitCommitId, ChangesetId> changesetsByGitCommit;
@@ -84,6 +88,8 @@ public abstract sealed class CacheRepository implements Repository, AutoCloseabl
     fetcher = new Fetcher(fetchPolicy, memoryBytes, objects, loader, tips);
     mainReader = new MainReader(upstream, tips, objects);
     drafts = new CacheDrafts(upstream);
+    gitIndex = new CachedGitIndex(upstream, memoryBytes);
+    GitIndexService.addHandlers(services, gitIndex);
     changesetsBySequence = new ResultCache<>(memoryBytes / 256, (_, _) -> SMALL_RESULT_BYTES);
     changesetsByGitCommit = new ResultCache<>(memoryBytes / 1024, (_, _) -> SMALL_RESULT_BYTES);
     blobRefs = new ResultCache<>(memoryBytes / 256, (_, _) -> SMALL_RESULT_BYTES);
@@ -229,6 +235,11 @@ public abstract sealed class CacheRepository implements Repository, AutoCloseabl
   }
 
   @Override
+  public GitIndex getGitIndex() {
+    return gitIndex;
+  }
+
+  @Override
   public DraftService getDrafts() {
     return drafts;
   }
@@ -263,6 +274,7 @@ public abstract sealed class CacheRepository implements Repository, AutoCloseabl
   /** Drops every object from memory. */
   public void evictMemory() {
     objects.evictMemory();
+    gitIndex.evictMemory();
   }
 
   public CacheStatus getStatus() {

@@ -21,6 +21,7 @@ import java.security.DigestInputStream;
 import java.security.MessageDigest;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
+import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectLoader;
 import org.eclipse.jgit.util.RawParseUtils;
@@ -90,6 +91,16 @@ final class BlobImporter {
     return file.blob()
         .id()
         .equals(blob != null ? blob.reference().id() : computeId(git.openBlob(gitFile.id())));
+  }
+
+  /** Copies any object as a blob, which is durable after the uploader's next flush. */
+  BlobRef copyObject(ObjectLoader loader) throws IOException {
+    return copyBlob(loader).reference();
+  }
+
+  /** As {@link #copyObject}. */
+  BlobRef copyBytes(byte[] content) throws IOException {
+    return copyObject(new ObjectLoader.SmallObject(Constants.OBJ_BLOB, content));
   }
 
   private CopiedBlob copyBlob(ObjectLoader loader) throws IOException {

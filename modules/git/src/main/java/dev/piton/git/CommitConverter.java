@@ -15,6 +15,9 @@ import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.Text;
 import dev.piton.model.Utf8;
+import dev.piton.model.git.ChangesetTrailer;
+import dev.piton.model.git.GitIdentity;
+import dev.piton.model.git.GitMapping;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -136,7 +139,7 @@ record CommitConverter(
           GitIdentity.COMMITTER_EXTENSION, checkHeaderLength("committer", committerHeader));
     }
     if (commit.encoding().isDeclaredUtf8()) {
-      extensions.put(CommitEncoding.EXTENSION, requireNonNull(commit.encoding().name()));
+      extensions.put(GitMapping.ENCODING_EXTENSION, requireNonNull(commit.encoding().name()));
     }
     return new Description(
         author.person(),

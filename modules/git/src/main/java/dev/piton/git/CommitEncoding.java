@@ -17,9 +17,6 @@ import org.jspecify.annotations.Nullable;
  * @param name the value of the commit's {@code encoding} header; null without one
  */
 record CommitEncoding(@Nullable String name) {
-  /** The extension that keeps a header which names UTF-8, so that an export has the same id. */
-  static final String EXTENSION = "git.encoding";
-
   /** The names that iconv and Java resolve differently. In Java, cp932 is IBM's code page. */
   private static final Map<String, String> ALIASES =
       Map.of(

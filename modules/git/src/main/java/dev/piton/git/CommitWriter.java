@@ -10,10 +10,13 @@ import dev.piton.model.GitCommitId;
 import dev.piton.model.GitContentRule;
 import dev.piton.model.PathSelection;
 import dev.piton.model.RepositoryPath;
+import dev.piton.model.Text;
 import dev.piton.model.Tree;
 import dev.piton.model.TreeDiff;
 import dev.piton.model.TreeId;
 import dev.piton.model.TreeValue;
+import dev.piton.model.git.GitId;
+import dev.piton.model.git.GitMapping;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -22,11 +25,9 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import org.eclipse.jgit.lib.Constants;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the commits of an export, with their files. Not thread-safe. */
@@ -76,14 +77,8 @@ final class CommitWriter {
     this.substitutionListener = substitutionListener;
   }
 
-  /** Git's tools end a message at NUL, and its object check rejects one. */
-  static String formatMessage(String message) {
-    return message.replace('\0', '\ufffd');
-  }
-
   static boolean isValidSha1(GitCommitId commit) {
-    return commit.hex().length() == Constants.OBJECT_ID_STRING_LENGTH
-        && commit.hex().chars().anyMatch(digit -> digit != '0');
+    return GitId.findValid(commit) != null;
   }
 
   /**
@@ -94,22 +89,13 @@ final class CommitWriter {
    */
   void writeCommit(Commit commit, int mark, @Nullable String parent) throws IOException {
     Description description = commit.header().changeset().description();
-    Map<String, String> extensions = commit.isNeutral() ? Map.of() : description.extensions();
-    String person = commit.isNeutral() ? "Piton" : description.author();
-    String author =
-        extensions.getOrDefault(
-            GitIdentity.AUTHOR_EXTENSION,
-            new GitIdentity(person, description.time()).formatHeader());
-    String committer = extensions.getOrDefault(GitIdentity.COMMITTER_EXTENSION, author);
+    Description credited =
+        commit.isNeutral()
+            ? Description.of("Piton", "", description.time(), Text.empty())
+            : description;
     stream.writeText("commit refs/heads/main\n" + (mark == 0 ? "" : "mark :" + mark + "\n"));
-    stream.writeText(
-        "author %s\ncommitter %s\n"
-            .formatted(GitIdentity.repairHeader(author), GitIdentity.repairHeader(committer)));
-    CommitEncoding encoding = new CommitEncoding(extensions.get(CommitEncoding.EXTENSION));
-    if (encoding.isDeclaredUtf8()) {
-      stream.writeText("encoding " + encoding.name() + "\n");
-    }
-    stream.writeData(formatMessage(commit.message()));
+    stream.writeText(GitMapping.formatHeaders(credited));
+    stream.writeData(GitMapping.formatMessage(commit.message()));
     if (parent != null) {
       stream.writeText("from " + parent + "\n");
     }
@@ -204,9 +190,8 @@ final class CommitWriter {
       writeDeletions(checksContent ? path.listSpellings() : path.listLegacySpellings());
       return;
     }
-    boolean isInvalidSubmodule =
-        value instanceof TreeValue.Submodule(GitCommitId commit) && !isValidSha1(commit);
-    FileMode mode = isInvalidSubmodule ? FileMode.FILE : value.mode();
+    FileMode mode = GitMapping.getMode(value);
+    boolean isInvalidSubmodule = mode != value.mode();
     boolean hasRejectedContent =
         checksContent
             && GitContentRule.findViolation(
@@ -217,12 +202,11 @@ final class CommitWriter {
     if (isInvalidSubmodule || hasRejectedContent || path.isRenamed(mode)) {
       substitutionListener.accept(change.path());
     }
-    String gitMode =
-        mode == FileMode.SYMLINK ? "120000" : mode == FileMode.EXECUTABLE ? "100755" : "100644";
+    String gitMode = GitMapping.formatMode(mode);
     switch (value) {
       case TreeValue.Submodule(GitCommitId commit) when isInvalidSubmodule -> {
         stream.writeText("M " + gitMode + " inline " + spelling + "\n");
-        stream.writeData("Subproject commit " + commit + "\n");
+        stream.writeData(GitMapping.formatInvalidSubmodule(commit));
       }
       case TreeValue.Submodule(GitCommitId commit) ->
           SubmoduleTrees.writeEntry(stream, commit, spelling);

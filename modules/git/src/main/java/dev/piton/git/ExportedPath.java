@@ -1,12 +1,12 @@
 package dev.piton.git;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.piton.model.FileMode;
-import dev.piton.model.GitPathRule;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
+import dev.piton.model.git.GitMapping;
+import dev.piton.model.git.GitNames;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -18,13 +18,11 @@ import java.util.Set;
 import java.util.StringJoiner;
 
 /**
- * A path as an export spells it, C-quoted in ASCII. Each name is that of {@link GitNames}, except
- * that one which Git rejects gets the prefix {@code %git%}, with '%' and '\' percent-encoded. So
- * does a name that has this prefix already, or a hashed name that no import recorded, which keeps
- * two paths from sharing a spelling.
+ * A path as an export spells it, C-quoted in ASCII. Each name is that of {@link GitMapping}, except
+ * that a hashed name which an import recorded is reversed.
  */
 final class ExportedPath {
-  private static final String PREFIX = "%git%";
+  private static final String PREFIX = GitMapping.SUBSTITUTE_PREFIX;
 
   /** Each char is one byte of a Git name. */
   private final List<String> names;
@@ -61,11 +59,11 @@ final class ExportedPath {
       String original = removePrefix(name);
       if (original.equals(name)) {
         originalNames.add(component);
-      } else if (!addPrefix(original).equals(name)) {
+      } else if (!GitMapping.formatSubstitute(original).equals(name)) {
         return path;
       } else if (GitNames.isHashedName(original)) {
         originalNames.add(original);
-      } else if (needsPrefix(original, FileMode.DIRECTORY)) {
+      } else if (GitMapping.needsSubstitute(original, FileMode.DIRECTORY)) {
         originalNames.add(GitNames.escapeName(original.getBytes(ISO_8859_1)));
       } else {
         return path;
@@ -96,7 +94,9 @@ final class ExportedPath {
    */
   Set<String> listLegacySpellings() {
     List<String> prefixedNames =
-        names.stream().map(name -> name.startsWith(PREFIX) ? addPrefix(name) : name).toList();
+        names.stream()
+            .map(name -> name.startsWith(PREFIX) ? GitMapping.formatSubstitute(name) : name)
+            .toList();
     return new LinkedHashSet<>(
         List.of(
             formatPath(FileMode.FILE), formatPath(FileMode.DIRECTORY), joinNames(prefixedNames)));
@@ -133,17 +133,11 @@ final class ExportedPath {
       String name = names.get(index);
       FileMode nameMode = index + 1 < names.size() ? FileMode.DIRECTORY : mode;
       substitutes.add(
-          unknownHashes.get(index) || needsPrefix(name, nameMode) ? addPrefix(name) : name);
+          unknownHashes.get(index) || GitMapping.needsSubstitute(name, nameMode)
+              ? GitMapping.formatSubstitute(name)
+              : name);
     }
     return substitutes;
-  }
-
-  private static boolean needsPrefix(String name, FileMode mode) {
-    return name.startsWith(PREFIX) || isRejected(name, mode);
-  }
-
-  private static String addPrefix(String name) {
-    return PREFIX + name.replace("%", "%25").replace("\\", "%5C");
   }
 
   private static String removePrefix(String name) {
@@ -156,18 +150,6 @@ final class ExportedPath {
     StringJoiner path = new StringJoiner("/", "\"", "\"");
     names.forEach(name -> path.add(quoteName(name)));
     return path.toString();
-  }
-
-  private static boolean isRejected(String name, FileMode mode) {
-    String text = new String(name.getBytes(ISO_8859_1), UTF_8);
-    // Git's HFS+ comparison takes malformed UTF-8 for the end of the name.
-    int malformedIndex = text.indexOf('\ufffd');
-    return name.equals(".")
-        || name.equals("..")
-        || GitPathRule.isRejectedName(text, mode)
-        || (malformedIndex > 0
-            && !name.equals(new String(text.getBytes(UTF_8), ISO_8859_1))
-            && GitPathRule.isRejectedName(text.substring(0, malformedIndex), mode));
   }
 
   private static String quoteName(String name) {

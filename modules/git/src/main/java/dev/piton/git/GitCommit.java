@@ -2,6 +2,7 @@ package dev.piton.git;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.piton.model.git.GitIdentity;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

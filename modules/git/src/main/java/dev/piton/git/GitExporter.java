@@ -18,6 +18,7 @@ import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.Text;
 import dev.piton.model.TreeValue;
+import dev.piton.model.git.ChangesetTrailer;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.HashSet;

@@ -9,6 +9,7 @@ import dev.piton.git.CommitConverter.Conversion;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Encoder;
+import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import java.io.IOException;
@@ -37,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * and the calling thread lands batches of commits in order, each after its objects are durable.
  */
 public final class GitImporter {
-  private static final int THREAD_COUNT = Math.min(Runtime.getRuntime().availableProcessors(), 8);
+  static final int THREAD_COUNT = Math.min(Runtime.getRuntime().availableProcessors(), 8);
   private static final int MAX_PENDING_COMMIT_COUNT = 2048;
   static final int MAX_BATCH_COMMIT_COUNT = 512;
 
@@ -88,12 +89,41 @@ public final class GitImporter {
       throws IOException, InterruptedException {
     try (GitSource git = GitSource.open(gitDirectory, 2 * THREAD_COUNT)) {
       return new GitImporter(git, repository, caller, listener)
-          .importThrough(git.resolveBranch(branch));
+          .importAndArchive(git.resolveBranch(branch));
     }
   }
 
-  private ImportProgress importThrough(GitSource.Branch branch)
+  /** Git clients need the commits that are on main, also after a refusal of a later one. */
+  private ImportProgress importAndArchive(GitSource.Branch branch)
       throws IOException, InterruptedException {
+    try {
+      importThrough(branch);
+    } catch (PitonException e) {
+      if (e.getCode() == ErrorCode.CONFLICT || e.getCode() == ErrorCode.INVALID_REQUEST) {
+        try {
+          archiveImports();
+        } catch (IOException | RuntimeException archiveFailure) {
+          e.addSuppressed(archiveFailure);
+        }
+      }
+      throw e;
+    }
+    archiveImports();
+    return getProgress();
+  }
+
+  private void archiveImports() throws IOException {
+    ResumePoint main = ResumePoint.read(repository, Retries.sendRequest(repository::readMain));
+    try (GitArchiver archiver = new GitArchiver(git, repository, caller, main.tip().sequence())) {
+      omissions.addCount(
+          Omission.ORIGINAL_COMMITS,
+          archiver.archiveImports(
+              main.getOriginalSequence(),
+              remainingCount -> listener.accept(getProgress(remainingCount))));
+    }
+  }
+
+  private void importThrough(GitSource.Branch branch) throws IOException, InterruptedException {
     omissions.countRefs(branch.refName());
     int failedAttemptCount = 0;
     while (failedAttemptCount < MAX_ATTEMPTS_WITHOUT_PROGRESS) {
@@ -115,7 +145,7 @@ public final class GitImporter {
       int count = mirrorCommits.countCommitsBeforeCarriedLands(commits);
       if (importCommits(base, restoredCount > 0, commits.subList(0, count), resumePoint)
           && count == commits.size()) {
-        return getProgress();
+        return;
       }
       failedAttemptCount = importedCount > previousCount ? 0 : failedAttemptCount + 1;
     }
@@ -253,7 +283,17 @@ public final class GitImporter {
   }
 
   private ImportProgress getProgress() {
+    return getProgress(0);
+  }
+
+  private ImportProgress getProgress(long unarchivedCount) {
     return new ImportProgress(
-        importedCount, commitCount, contentBytes.sum(), tip, sequence, omissions.getCounts());
+        importedCount,
+        commitCount,
+        unarchivedCount,
+        contentBytes.sum(),
+        tip,
+        sequence,
+        omissions.getCounts());
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.piton.model.ChangesetId;
 import dev.piton.model.PitonException;
+import dev.piton.model.git.ChangesetTrailer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -38,6 +39,8 @@ final class GitSource implements AutoCloseable {
   private final Grafts grafts;
   private final String replacementsDigest;
   private final Map<Thread, ObjectReader> readers = new ConcurrentHashMap<>();
+
+  private final Map<Thread, ObjectReader> originalReaders = new ConcurrentHashMap<>();
 
   /** The merges that {@link #listCommits} follows through another parent than the first. */
   private final Map<ObjectId, ObjectId> followedParents = new ConcurrentHashMap<>();
@@ -219,6 +222,20 @@ final class GitSource implements AutoCloseable {
     return getReader().getObjectSize(id, Constants.OBJ_BLOB);
   }
 
+  /** Opens an object as it is stored, whatever replaces it. */
+  ObjectLoader openOriginal(ObjectId id) throws IOException {
+    return getOriginalReader().open(id);
+  }
+
+  boolean hasOriginal(ObjectId id) throws IOException {
+    return getOriginalReader().has(id);
+  }
+
+  private ObjectReader getOriginalReader() {
+    return originalReaders.computeIfAbsent(
+        Thread.currentThread(), _ -> repository.newObjectReader());
+  }
+
   ObjectReader getReader() {
     return readers.computeIfAbsent(Thread.currentThread(), _ -> createReader());
   }
@@ -227,6 +244,8 @@ final class GitSource implements AutoCloseable {
   void closeReaders() {
     readers.values().forEach(ObjectReader::close);
     readers.clear();
+    originalReaders.values().forEach(ObjectReader::close);
+    originalReaders.clear();
   }
 
   @Override

@@ -11,6 +11,7 @@ import dev.piton.model.FileMode;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.Utf8;
+import dev.piton.model.git.GitNames;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;

@@ -6,6 +6,7 @@ import dev.piton.api.Repository;
 import dev.piton.model.Changeset;
 import dev.piton.model.Limits;
 import dev.piton.model.RepositoryPath;
+import dev.piton.model.git.GitNames;
 import java.io.IOException;
 import java.util.Base64;
 import java.util.HashMap;

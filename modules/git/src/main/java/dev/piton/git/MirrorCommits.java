@@ -7,6 +7,9 @@ import dev.piton.model.ChangesetId;
 import dev.piton.model.Description;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
+import dev.piton.model.git.ChangesetTrailer;
+import dev.piton.model.git.GitIdentity;
+import dev.piton.model.git.GitMapping;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -100,7 +103,7 @@ record MirrorCommits(GitSource git, Repository repository) {
               return git.readCommitText(commits.get(index))
                   .endsWith(
                       "\nauthor %s\ncommitter %s\n\n%s"
-                          .formatted(author, author, CommitWriter.formatMessage(message)));
+                          .formatted(author, author, GitMapping.formatMessage(message)));
             });
     if (count > 0 && count == commits.size()) {
       throw createMirroredError(

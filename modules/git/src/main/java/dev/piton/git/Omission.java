@@ -5,15 +5,16 @@ public enum Omission {
   TAGS("tags"),
   BRANCHES("other branches"),
   NOTES_REFS("notes refs"),
-  MERGES("side histories of merges"),
-  SIGNATURES("commit signatures"),
+  MERGES("side histories of merges (only Git clients get them)"),
+  SIGNATURES("commit signatures (only Git clients get them)"),
   LFS_POINTERS("contents of Git LFS files (the pointer is imported)"),
   SUBMODULES("contents of submodules (the commit id is imported)"),
   ATTRIBUTE_FILES(".gitattributes files whose eol, text, filter or export rules are not applied"),
   ESCAPED_PATHS("paths whose original name is illegal (an escaped name is imported)"),
   EMPTY_DIRECTORIES("empty directories"),
   MALFORMED_ENTRIES("legacy modes and repeated entries of trees (a regular entry is imported)"),
-  COMMIT_HEADERS("commits with an unknown header, or with a malformed author or committer");
+  COMMIT_HEADERS("commits with an unknown header, or with a malformed author or committer"),
+  ORIGINAL_COMMITS("commits that Git clients cannot fetch until a complete clone is imported");
 
   private final String description;
 

@@ -3,6 +3,7 @@ package dev.piton.git;
 import dev.piton.model.FileMode;
 import dev.piton.model.Limits;
 import dev.piton.model.RepositoryPath;
+import dev.piton.model.git.GitNames;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.EnumMap;
@@ -74,7 +75,7 @@ final class OmissionCounter {
     addCount(omission, countedPaths.add(Map.entry(omission, path)) ? 1 : 0);
   }
 
-  private synchronized void addCount(Omission omission, long count) {
+  synchronized void addCount(Omission omission, long count) {
     if (count > 0) {
       counts.merge(omission, count, Long::sum);
     }

@@ -96,6 +96,11 @@ record ResumePoint(
         landedPaths);
   }
 
+  /** Returns how many changesets were imported before the first land, and so keep their ids. */
+  long getOriginalSequence() {
+    return firstLandedSequence == null ? lastImportedSequence : firstLandedSequence - 1;
+  }
+
   /** Returns the extensions of the changesets that are imported from here on. */
   Map<String, String> getExtensions() {
     return firstLandedSequence == null

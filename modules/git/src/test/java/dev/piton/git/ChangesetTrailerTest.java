@@ -3,6 +3,8 @@ package dev.piton.git;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.model.Changeset;
+import dev.piton.model.git.ChangesetTrailer;
+import dev.piton.model.git.TrailerBlock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;

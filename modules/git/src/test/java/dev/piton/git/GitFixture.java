@@ -13,6 +13,7 @@ import dev.piton.model.RepositoryPath;
 import dev.piton.model.Tree;
 import dev.piton.model.TreeDiff;
 import dev.piton.model.TreeValue;
+import dev.piton.model.git.ChangesetTrailer;
 import dev.piton.testing.InMemoryRepository;
 import java.io.ByteArrayOutputStream;
 import java.nio.file.Files;

@@ -14,6 +14,7 @@ import dev.piton.model.FileChange;
 import dev.piton.model.FileMode;
 import dev.piton.model.Limits;
 import dev.piton.model.RepositoryPath;
+import dev.piton.model.git.GitNames;
 import dev.piton.testing.InMemoryRepository;
 import java.io.ByteArrayOutputStream;
 import java.util.List;

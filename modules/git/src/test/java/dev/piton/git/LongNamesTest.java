@@ -6,6 +6,7 @@ import static dev.piton.git.TestGitRepository.formatFile;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.piton.model.git.GitNames;
 import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.api.Test;
 

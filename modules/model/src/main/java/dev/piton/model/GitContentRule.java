@@ -12,7 +12,10 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The contents of {@code .gitattributes} and {@code .gitmodules} that {@code git fsck} rejects. */
+/**
+ * The contents of {@code .gitattributes} and {@code .gitmodules} that {@code git fsck} rejects. Git
+ * ids depend on this rule, so a stricter one must be added beside it.
+ */
 public final class GitContentRule {
   private static final int MAX_ATTRIBUTES_BYTES = 100 << 20;
   private static final int MAX_ATTRIBUTES_LINE_BYTES = 2047;

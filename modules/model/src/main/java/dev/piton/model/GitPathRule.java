@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * core.protectNTFS}, and of the errors that {@code git fsck} reports for an entry's name and mode.
  *
  * <p>Only new writes are checked. {@link RepositoryPath} accepts these names, so that stored ones
- * can be read and deleted.
+ * can be read and deleted. Git ids depend on this rule, so a stricter one must be added beside it.
  */
 public final class GitPathRule {
   /** The code points that HFS+ ignores when it compares names. */

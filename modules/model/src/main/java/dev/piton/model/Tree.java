@@ -77,6 +77,11 @@ public final class Tree {
     return members;
   }
 
+  /** Returns whether the members are shards, and not entries. */
+  public boolean hasShards() {
+    return !members.isEmpty() && members.getFirst() instanceof Shard;
+  }
+
   /** Returns this tree with another value for {@code name}, or null unless it has such an entry. */
   @Nullable Tree replaceValue(String name, TreeValue value) {
     int index = findIndex(name);

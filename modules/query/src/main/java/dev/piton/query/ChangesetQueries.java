@@ -47,6 +47,7 @@ final class ChangesetQueries {
     ChangesetId id = cursor == null ? revision.resolveId(repository) : cursor.changeset();
     Changeset changeset = repository.readChangeset(id);
     Description description = changeset.description();
+    String gitId = GitIds.findGitId(repository, id);
     List<FileChange> changes =
         FileLists.readPage(
             repository,
@@ -77,6 +78,7 @@ final class ChangesetQueries {
         description.time(),
         Blobs.readText(repository, description.message()),
         description.gitCommit() == null ? null : description.gitCommit().hex(),
+        gitId,
         description.draft(),
         status == null ? null : status.state(),
         status == null ? null : status.change(),

@@ -7,6 +7,7 @@ import dev.piton.query.RepositoryQueries;
 import dev.piton.security.TokenVerifier;
 import dev.piton.server.admission.AdmissionController;
 import dev.piton.server.admission.AdmissionLimits;
+import dev.piton.server.endpoint.GitEndpoints;
 import dev.piton.server.endpoint.NodeEndpoints;
 import dev.piton.server.endpoint.NodeStatus;
 import dev.piton.server.endpoint.QueryEndpoints;
@@ -137,6 +138,7 @@ final class ApiServer implements AutoCloseable {
             new QueryEndpoints(repository, queries).getRoutes(),
             new WatchEndpoint(repository, queries, backend.getHistory()).getRoutes(),
             new WriteEndpoints(repository, queries).getRoutes(),
+            new GitEndpoints(repository).getRoutes(),
             new RpcEndpoints(repository, backend.getFeedSource()).getRoutes(),
             new NodeEndpoints(backend::getStatus, backend.getHistory(), tokenVerifier, registry)
                 .getRoutes(),

@@ -165,6 +165,10 @@ final class StoreBackend implements Backend {
         "The sequence through which blame is derived",
         () -> status.readStoreStatus().blameSequence());
     meters.addGauge(
+        "git.sequence",
+        "The sequence through which Git ids are derived",
+        () -> status.readStoreStatus().gitSequence());
+    meters.addGauge(
         "cluster.version",
         "The replicated version, which gates new entry types and formats",
         () -> status.readStoreStatus().clusterVersion());

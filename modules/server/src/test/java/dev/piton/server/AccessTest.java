@@ -35,6 +35,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -73,6 +74,20 @@ class AccessTest {
             .readTokenIssuer()
             .issueToken("former", Scope.ADMIN, Instant.now().minusSeconds(3600));
     for (Route route : server.server.getRoutes()) {
+      if (isGitRoute(route)) {
+        for (String token : List.of("", expired, altered)) {
+          String basic = Base64.getEncoder().encodeToString(("any:" + token).getBytes(UTF_8));
+          for (String header : List.of("Bearer " + token, "basic " + basic, "Basic !")) {
+            assertThat(
+                    server
+                        .sendRequest(createRequest(route).header("Authorization", header))
+                        .statusCode())
+                .isEqualTo(401);
+          }
+        }
+        assertThat(server.sendRequest(createRequest(route)).statusCode()).isEqualTo(401);
+        continue;
+      }
       expectError(
           server.sendRequest(createRequest(route).header("Authorization", "Bearer " + expired)),
           ErrorCode.UNAUTHENTICATED);
@@ -111,7 +126,7 @@ class AccessTest {
     String token = server.issueToken("reader", Scope.READ);
     List<Route> writes =
         server.server.getRoutes().stream()
-            .filter(route -> route.maxBodyBytes() >= Limits.MAX_REQUEST_BYTES)
+            .filter(route -> route.maxBodyBytes() >= Limits.MAX_REQUEST_BYTES && !isGitRoute(route))
             .toList();
     assertThat(writes).hasSizeGreaterThanOrEqualTo(8);
     for (Route route : writes) {
@@ -228,9 +243,16 @@ class AccessTest {
         .contains(repository.readMain().changeset().toString());
   }
 
+  /** Their errors are plain text, and a fetch is a POST. */
+  private static boolean isGitRoute(Route route) {
+    return route.path().startsWith("/git/");
+  }
+
   private HttpRequest.Builder createRequest(Route route) {
     return HttpRequest.newBuilder(
-            URI.create(server.getUrl() + route.path().replace("{id}", ANY_ID)))
+            URI.create(
+                server.getUrl()
+                    + route.path().replace("{id}", ANY_ID).replace("{repository}", "repo.git")))
         .method(route.method(), HttpRequest.BodyPublishers.noBody());
   }
 

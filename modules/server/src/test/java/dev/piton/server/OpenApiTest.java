@@ -78,7 +78,7 @@ class OpenApiTest {
   @Test
   void describesEveryPublicRouteWithItsParameters() {
     for (Route route : server.server.getRoutes()) {
-      if (!route.path().startsWith("/v1/rpc/")) {
+      if (!route.path().startsWith("/v1/rpc/") && !route.path().startsWith("/git/")) {
         JsonNode operation = findOperation(route.method(), route.path());
         assertThat(operation.isObject()).as(route.path()).isTrue();
         assertThat(

@@ -6,6 +6,7 @@ import dev.piton.api.Change;
 import dev.piton.api.Deadline;
 import dev.piton.api.DraftService;
 import dev.piton.api.FeedEvent;
+import dev.piton.api.GitIndex;
 import dev.piton.api.HistoryEntry;
 import dev.piton.api.HistoryId;
 import dev.piton.api.HistoryQuery;
@@ -19,6 +20,7 @@ import dev.piton.api.ServiceRegistry;
 import dev.piton.api.Tip;
 import dev.piton.api.TipBundle;
 import dev.piton.api.Want;
+import dev.piton.api.git.ReplicaGitIndex;
 import dev.piton.consensus.CorruptLogException;
 import dev.piton.consensus.LogStatus;
 import dev.piton.consensus.ReplicatedLog;
@@ -78,6 +80,8 @@ final class ReplicatedStore implements Store {
   private final QueryLimiter historyLimiter;
   private final QueryLimiter blameLimiter;
   private final BlameFollower blameFollower;
+  private final GitFollower gitFollower;
+  private final ReplicaGitIndex gitIndex;
   private final UploadCollector uploadCollector;
   private final StaleDraftRepair draftRepair;
 
@@ -118,6 +122,11 @@ final class ReplicatedStore implements Store {
         .addHandler(
             RestoreService.READ_SHARED_SEQUENCE,
             (_, _) -> storage.getMain().findRestoredSequence().orElse(Long.MAX_VALUE));
+    gitFollower = new GitFollower(storage.getGit(), machine.getTips(), logClient, replica);
+    GitReplica gitReplica = new GitReplica(storage, logClient, router, gitFollower);
+    gitReplica.addHandlers(services.getRegistry());
+    gitIndex = new ReplicaGitIndex(replica, gitReplica);
+    gitIndex.addHandlers(services.getRegistry());
     versionThread =
         Thread.ofVirtual().name("piton-cluster-version").start(this::awaitHistoryAndVersion);
   }
@@ -298,6 +307,11 @@ final class ReplicatedStore implements Store {
   }
 
   @Override
+  public GitIndex getGitIndex() {
+    return gitIndex;
+  }
+
+  @Override
   public DraftService getDrafts() {
     return drafts;
   }
@@ -338,6 +352,7 @@ final class ReplicatedStore implements Store {
         logClient.isLeader(),
         sequence,
         Math.min(blameFollower.getDerivedSequence(), sequence),
+        gitFollower.getDerivedSequence(),
         admission.getWriteCount(),
         counters.batches.sum(),
         counters.compareAndSwaps.sum(),
@@ -366,6 +381,7 @@ final class ReplicatedStore implements Store {
     uploadCollector.close();
     draftRepair.close();
     blameFollower.close();
+    gitFollower.close();
     lander.close();
     log.close();
     storage.close();

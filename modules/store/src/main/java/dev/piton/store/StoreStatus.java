@@ -6,6 +6,7 @@ package dev.piton.store;
  * @param isReady whether the replica has recovered, knows a leader and does not lag
  * @param sequence the sequence of the last applied changeset
  * @param blameSequence the sequence through which blame has been derived in the background
+ * @param gitSequence the same for Git ids
  * @param queueDepth the lands that are waiting for the sequencer or for their commit
  * @param batchCount the batches that moved main on this replica
  * @param compareAndSwapCount the applied batches, including those whose expected tip was stale
@@ -21,6 +22,7 @@ public record StoreStatus(
     boolean isLeader,
     long sequence,
     long blameSequence,
+    long gitSequence,
     int queueDepth,
     long batchCount,
     long compareAndSwapCount,

@@ -11,6 +11,7 @@ import dev.piton.store.land.Admission;
 import dev.piton.store.replication.LogClient;
 import dev.piton.store.replication.ProposalQueue;
 import dev.piton.store.replication.StoreStateMachine;
+import dev.piton.store.storage.GitTable;
 import dev.piton.store.storage.ReferenceIndex;
 import dev.piton.store.storage.Storage;
 import dev.piton.store.storage.UploadTable;
@@ -53,6 +54,7 @@ final class UploadCollector implements AutoCloseable {
 
   private final UploadTable uploads;
   private final ReferenceIndex references;
+  private final GitTable git;
   private final StoreStateMachine machine;
   private final LogClient logClient;
   private final Admission admission;
@@ -63,6 +65,7 @@ final class UploadCollector implements AutoCloseable {
       Storage storage, StoreStateMachine machine, LogClient logClient, Admission admission) {
     this.uploads = storage.getUploads();
     this.references = storage.getReferences();
+    this.git = storage.getGit();
     this.machine = machine;
     this.logClient = logClient;
     this.admission = admission;
@@ -176,6 +179,7 @@ final class UploadCollector implements AutoCloseable {
         && (upload.id() instanceof BlobId || upload.id() instanceof FileListId)
         && isExpired(upload, cutoffMillis)
         && !references.isReferenced(upload.id())
+        && !git.isReferenced(upload.id())
         && !uploads.isChunk(upload.id());
   }
 

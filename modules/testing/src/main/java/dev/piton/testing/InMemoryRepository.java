@@ -28,6 +28,7 @@ import dev.piton.api.Tip;
 import dev.piton.api.TipBundle;
 import dev.piton.api.Walker;
 import dev.piton.api.Want;
+import dev.piton.api.git.ReplicaGitIndex;
 import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
 import dev.piton.model.BlobWriter;
@@ -67,6 +68,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -89,11 +91,15 @@ public class InMemoryRepository implements Repository, FeedSource {
   private final Map<List<String>, KeyedLand> landsByKey = new HashMap<>();
   private final InMemoryDrafts drafts = new InMemoryDrafts(this, this::storeDraft);
   private final ServiceRegistry services = new ServiceRegistry();
+  private final List<ChangesetId> storedDrafts = new CopyOnWriteArrayList<>();
+  private final ReplicaGitIndex gitIndex =
+      new ReplicaGitIndex(this, new InMemoryGitReplica(this, () -> storedDrafts));
   private final AtomicLong fetchCount = new AtomicLong();
 
   public InMemoryRepository() {
     storeObject(Tree.EMPTY.toObject());
     storeObject(Changeset.GENESIS.toObject());
+    gitIndex.addHandlers(services);
   }
 
   /** Lands {@code files} on the tip, which must succeed. */
@@ -325,9 +331,12 @@ public class InMemoryRepository implements Repository, FeedSource {
   }
 
   private ChangesetId storeDraft(Caller caller, Change change) {
-    return (ChangesetId)
-        storeObject(
-            StoredDraftKeys.addKey(buildDraft(caller, change), caller.draftKey()).toObject());
+    ChangesetId id =
+        (ChangesetId)
+            storeObject(
+                StoredDraftKeys.addKey(buildDraft(caller, change), caller.draftKey()).toObject());
+    storedDrafts.add(id);
+    return id;
   }
 
   private LandResult landDraft(Caller caller, LandRequest.OfDraft request) {

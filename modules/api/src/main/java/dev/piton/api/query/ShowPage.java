@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param root the id of the root tree
  * @param subject the authenticated subject that created the changeset
  * @param proposer the authenticated subject that started the change
+ * @param gitId the id under which Git clients get it; null if no store provided that in time
  * @param draft the draft from which the changeset was landed
  * @param state of a listed draft. Null for any other changeset, and while no store is reachable
  * @param change as {@code state}
@@ -31,6 +32,7 @@ public record ShowPage(
     OffsetDateTime time,
     String message,
     @Nullable String gitCommit,
+    @Nullable String gitId,
     @Nullable ChangesetId draft,
     @Nullable DraftState state,
     @Nullable ChangesetId change,

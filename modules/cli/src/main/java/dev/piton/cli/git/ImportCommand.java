@@ -7,6 +7,7 @@ import dev.piton.cli.framework.ProgressReporter;
 import dev.piton.cli.framework.Subcommand;
 import dev.piton.git.GitImporter;
 import dev.piton.git.ImportProgress;
+import dev.piton.git.MirrorAnchor;
 import dev.piton.git.Omission;
 import dev.piton.model.ChangesetId;
 import java.io.IOException;
@@ -34,6 +35,11 @@ public final class ImportCommand implements Subcommand {
   @Option(names = "--branch", defaultValue = "main", description = "The branch (default: main).")
   private String branch;
 
+  @Option(
+      names = "--anchor",
+      description = "Import nothing: the branch mirrors main, and Git clients shall get its ids.")
+  private boolean setsAnchor;
+
   @Mixin private JsonOption json;
 
   private record Summary(
@@ -46,6 +52,10 @@ public final class ImportCommand implements Subcommand {
 
   @Override
   public void run(Invocation invocation) throws IOException, InterruptedException {
+    if (setsAnchor) {
+      setAnchor(invocation);
+      return;
+    }
     long startNanos = System.nanoTime();
     ImportProgress result;
     try (ProgressReporter reporter = invocation.startProgress()) {
@@ -90,6 +100,19 @@ public final class ImportCommand implements Subcommand {
     }
   }
 
+  private void setAnchor(Invocation invocation) throws IOException, InterruptedException {
+    MirrorAnchor.Result result =
+        MirrorAnchor.setAnchor(
+            gitDirectory, branch, invocation.getRepository(), invocation.getCaller());
+    if (json.isEnabled()) {
+      invocation.getStdout().printJson(result);
+    } else {
+      invocation
+          .getStdout()
+          .printLine("Sequence " + result.sequence() + " is commit " + result.commit());
+    }
+  }
+
   private static void printOmissions(Output output, Map<Omission, Long> omissions) {
     if (!omissions.isEmpty()) {
       output.printLine("Not carried into Piton:");
@@ -99,6 +122,9 @@ public final class ImportCommand implements Subcommand {
   }
 
   private static String formatProgress(ImportProgress progress) {
+    if (progress.unarchivedCount() > 0) {
+      return "Archiving original Git objects: " + progress.unarchivedCount() + " commits remain";
+    }
     return String.format(
         Locale.ROOT,
         "Imported %d of %d new commits, %.1f MB",

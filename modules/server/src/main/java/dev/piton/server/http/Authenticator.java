@@ -104,6 +104,10 @@ public final class Authenticator {
     checkCertificate(request);
     String authorization = request.getHeaders().get(HttpHeader.AUTHORIZATION);
     if (authorization != null) {
+      String token = GitRequests.findBasicToken(request.getHttpURI().getPath(), authorization);
+      if (token != null) {
+        return verifier.verify(token, epoch, timeBounds.get());
+      }
       if (!authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
         throw new PitonException(
             ErrorCode.UNAUTHENTICATED, "the Authorization header is not a Bearer token");

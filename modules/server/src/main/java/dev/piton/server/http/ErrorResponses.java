@@ -26,7 +26,12 @@ final class ErrorResponses {
   /** Writes {@code error} to an uncommitted response, without blocking. */
   static void sendError(
       Request request, Response response, PitonException error, Callback callback) {
-    response.write(true, ByteBuffer.wrap(beginError(request, response, error).toBytes()), callback);
+    ErrorBody body = beginError(request, response, error);
+    byte[] bytes =
+        GitRequests.isGitPath(request.getHttpURI().getPath())
+            ? GitRequests.formatError(error, response.getHeaders())
+            : body.toBytes();
+    response.write(true, ByteBuffer.wrap(bytes), callback);
   }
 
   /** Sets the status and the headers for {@code error}, and returns its body. */

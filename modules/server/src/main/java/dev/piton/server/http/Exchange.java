@@ -128,6 +128,16 @@ public final class Exchange {
     return request.getHeaders().get(name);
   }
 
+  /** Returns the path as the client sent it. */
+  public String getEncodedPath() {
+    return request.getHttpURI().getPath();
+  }
+
+  /** Returns whether the connection has TLS. */
+  public boolean isSecure() {
+    return request.isSecure();
+  }
+
   public boolean isHead() {
     return request.getMethod().equals("HEAD");
   }

@@ -17,7 +17,7 @@ final class RouteTable {
    * Throws NOT_FOUND for an unknown path, and INVALID_REQUEST for a method that it does not have.
    */
   Route findRoute(String method, String path) {
-    List<Route> routes = routesByPath.get(path);
+    List<Route> routes = routesByPath.get(GitRequests.toRoutePath(path));
     if (routes == null) {
       routes = routesByPath.get(path.substring(0, path.lastIndexOf('/') + 1) + Route.ID_SEGMENT);
     }

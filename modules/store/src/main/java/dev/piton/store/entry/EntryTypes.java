@@ -1,6 +1,7 @@
 package dev.piton.store.entry;
 
 import static dev.piton.api.ClusterVersion.V6;
+import static dev.piton.api.ClusterVersion.V7;
 
 import dev.piton.api.ClusterVersion;
 import dev.piton.model.CorruptDataException;
@@ -27,6 +28,8 @@ public final class EntryTypes {
     addTypes(V6, UpdateDraftsCommand::readFrom, 0x07, 0x0c);
     addTypes(V6, VisibilityCommand::readFrom, 0x08);
     addTypes(V6, SupersedeDraftsCommand::readFrom, 0x0d);
+    addTypes(V7, SealGitIdsCommand::readFrom, 0x20);
+    addTypes(V7, ArchiveGitObjectsCommand::readFrom, 0x21);
     // These raise the version, so their writer checks the voters' releases instead.
     addTypes(V6, BeginHistoryCommand::readFrom, 0x10, 0x14);
     addTypes(V6, ClusterVersionCommand::readFrom, 0x11);

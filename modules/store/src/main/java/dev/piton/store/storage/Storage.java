@@ -25,6 +25,7 @@ public final class Storage implements AutoCloseable {
   private final HistoryBacklog backlog;
   private final PathHistory history;
   private final GitCommitIndex gitCommits;
+  private final GitTable git;
   private final DraftIndex drafts;
   private final BlameTable blame;
   private final UploadTable uploads;
@@ -45,6 +46,7 @@ public final class Storage implements AutoCloseable {
     this.backlog = new HistoryBacklog(database);
     this.history = new PathHistory(database, main, objects, backlog);
     this.gitCommits = new GitCommitIndex(database, main, objects);
+    this.git = new GitTable(database, objects);
     this.drafts = new DraftIndex(database);
     this.blame = new BlameTable(database);
     this.uploads = new UploadTable(database, objects);
@@ -92,6 +94,10 @@ public final class Storage implements AutoCloseable {
 
   public GitCommitIndex getGitCommits() {
     return gitCommits;
+  }
+
+  public GitTable getGit() {
+    return git;
   }
 
   public DraftIndex getDrafts() {

@@ -161,8 +161,11 @@ public final class StorageVerifier {
     tasks.add(() -> verifyRecords(Column.LOOKUPS, Keys.UPLOAD_PREFIX, this::verifyUpload));
     tasks.add(
         () -> verifyRecords(Column.LOOKUPS, Keys.IDEMPOTENCY_PREFIX, this::verifyIdempotencyKey));
+    tasks.add(
+        () -> verifyRecords(Column.MAIN, GitTable.ARCHIVE_PREFIX, actual.getGit()::verifyArchived));
     // Reading verifies RocksDB's checksums.
     tasks.add(() -> verifyRecords(Column.BLAME, NO_BYTES, _ -> {}));
+    tasks.add(() -> verifyRecords(Column.GIT, NO_BYTES, _ -> {}));
     IntStream.range(0, RANGE_COUNT)
         .forEach(rangeIndex -> {
           tasks.add(() -> replayMainRange(rangeIndex));

@@ -1,4 +1,4 @@
-package dev.piton.git;
+package dev.piton.model.git;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -11,9 +11,9 @@ import java.util.regex.Pattern;
  * @param trailers each with its continuation lines, without a final newline
  * @param endsMessage whether there is a block, and no line follows it
  */
-record TrailerBlock(List<String> trailers, boolean endsMessage) {
+public record TrailerBlock(List<String> trailers, boolean endsMessage) {
   /** Git ignores a message from this line on. */
-  static final String SCISSORS = "# ------------------------ >8 ------------------------";
+  public static final String SCISSORS = "# ------------------------ >8 ------------------------";
 
   private static final TrailerBlock NONE = new TrailerBlock(List.of(), false);
   private static final Pattern KEY = Pattern.compile("[A-Za-z0-9-]++[ \t]*+:");

@@ -1,6 +1,5 @@
-package dev.piton.git;
+package dev.piton.model.git;
 
-import dev.piton.api.GitCommitter;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.OffsetDateTime;
@@ -15,11 +14,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param person by convention "Name &lt;address&gt;"
  */
-record GitIdentity(String person, OffsetDateTime time) {
-  static final String COMMITTER_EXTENSION = GitCommitter.EXTENSION;
+public record GitIdentity(String person, OffsetDateTime time) {
+  /** Holds the committer header, if it differs from the author header. */
+  public static final String COMMITTER_EXTENSION = "git.committer";
 
   /** Holds the author header, if {@link #formatHeader} does not reproduce it. */
-  static final String AUTHOR_EXTENSION = "git.author";
+  public static final String AUTHOR_EXTENSION = "git.author";
 
   /** What {@code git fast-import} keeps unchanged, and {@code git fsck} accepts. */
   private static final Pattern VALID_HEADER =
@@ -31,7 +31,7 @@ record GitIdentity(String person, OffsetDateTime time) {
   private static final int MAX_OFFSET_SECONDS = 14 * 3600;
 
   /** Accepts the malformed headers of old tools: a bad time is 1970, and a bad zone is UTC. */
-  static GitIdentity parse(String header) {
+  public static GitIdentity parse(String header) {
     int personEnd = header.lastIndexOf('>') + 1;
     Matcher time = TIME.matcher(header.substring(personEnd));
     String person = personEnd == 0 ? header : header.substring(0, personEnd);
@@ -43,12 +43,12 @@ record GitIdentity(String person, OffsetDateTime time) {
   }
 
   /** Returns {@code header} if it is valid, and otherwise the nearest valid one. */
-  static String repairHeader(String header) {
+  public static String repairHeader(String header) {
     return VALID_HEADER.matcher(header).matches() ? header : parse(header.strip()).formatHeader();
   }
 
   /** Returns a header that {@code git fast-import} accepts, whatever text {@code person} holds. */
-  String formatHeader() {
+  public String formatHeader() {
     int addressStart = person.lastIndexOf('<');
     boolean hasAddress = addressStart >= 0 && person.endsWith(">");
     String name = hasAddress ? person.substring(0, addressStart) : person;

@@ -1,4 +1,4 @@
-package dev.piton.git;
+package dev.piton.model.git;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -18,7 +18,8 @@ import java.util.regex.Pattern;
  * <p>A name is escaped if it is reserved, is not UTF-8, or is itself the escaped form of another
  * name. The escaped form is {@code %%} and then the name, with '%' and every non-ASCII byte
  * percent-encoded. If that is too long, it is {@code %%=} and the name in base64url, or else {@code
- * %%#} and its SHA-256, which only {@link LongNames} can reverse. Every other name maps to itself.
+ * %%#} and its SHA-256, which only the importing changeset can reverse. Every other name maps to
+ * itself.
  */
 public final class GitNames {
   private static final String PREFIX = "%%";
@@ -30,7 +31,8 @@ public final class GitNames {
   private static final HexFormat HEX = HexFormat.of().withUpperCase();
 
   /** No name up to this length is hashed. */
-  static final int MAX_REVERSIBLE_BYTES = (Limits.MAX_NAME_BYTES - BASE64_PREFIX.length()) * 3 / 4;
+  public static final int MAX_REVERSIBLE_BYTES =
+      (Limits.MAX_NAME_BYTES - BASE64_PREFIX.length()) * 3 / 4;
 
   private GitNames() {}
 
@@ -39,16 +41,16 @@ public final class GitNames {
     return needsEscaping(gitName) ? encodeName(gitName) : new String(gitName, UTF_8);
   }
 
-  static boolean isHashedName(String name) {
+  public static boolean isHashedName(String name) {
     return name.startsWith(HASH_PREFIX) && HASHED_NAME.matcher(name).matches();
   }
 
   /** Leaves a hashed name unchanged. */
-  static byte[] unescapeName(String name) {
+  public static byte[] unescapeName(String name) {
     return decodeName(name).orElseGet(() -> name.getBytes(UTF_8));
   }
 
-  static boolean hasEscapedName(RepositoryPath path) {
+  public static boolean hasEscapedName(RepositoryPath path) {
     return path.toString().contains(PREFIX)
         && path.getComponents().stream().anyMatch(GitNames::isEscapedName);
   }

@@ -1,4 +1,4 @@
-package dev.piton.git;
+package dev.piton.model.git;
 
 import dev.piton.model.ChangesetId;
 import java.util.List;
@@ -7,7 +7,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The last line of a mirror commit's message, which names the changeset that it came from. */
-final class ChangesetTrailer {
+public final class ChangesetTrailer {
   private static final String KEY = "Piton-Changeset";
   private static final Pattern LAST_LINE = Pattern.compile("\n" + KEY + ": ([0-9a-f]{64})\n\\z");
   private static final Pattern OWN_KEY = Pattern.compile(KEY + "[ \t]*:", Pattern.CASE_INSENSITIVE);
@@ -23,7 +23,7 @@ final class ChangesetTrailer {
    * trailer block that ends the message and lacks the key. Otherwise a new paragraph repeats the
    * other trailers. A scissors line, which would hide it, is indented.
    */
-  static String appendTrailer(String message, ChangesetId changeset) {
+  public static String appendTrailer(String message, ChangesetId changeset) {
     String body = message.isBlank() ? "(no message)" : message.stripTrailing();
     List<String> trailers = TrailerBlock.find(message).trailers();
     List<String> otherTrailers =
@@ -37,7 +37,7 @@ final class ChangesetTrailer {
   }
 
   /** The message in a mirror that a release up to 0.6.0 wrote. */
-  static String appendLegacyTrailer(String message, ChangesetId changeset) {
+  public static String appendLegacyTrailer(String message, ChangesetId changeset) {
     String body = message.isBlank() ? "(no message)" : message.stripTrailing();
     int paragraphStart = body.lastIndexOf("\n\n");
     boolean endsWithTrailers =
@@ -50,17 +50,17 @@ final class ChangesetTrailer {
   }
 
   /** Returns the message of the commit that adds what landed before {@code imported}. */
-  static String describeCarriedLands(ChangesetId imported) {
+  public static String describeCarriedLands(ChangesetId imported) {
     return appendTrailer("Add the changes that landed in Piton during the import", imported);
   }
 
   /** Returns {@code message} without this trailer and the white space before it. */
-  static String removeTrailer(String message) {
+  public static String removeTrailer(String message) {
     Matcher trailer = LAST_LINE.matcher(message);
     return trailer.find() ? message.substring(0, trailer.start()).stripTrailing() : message;
   }
 
-  static @Nullable ChangesetId findChangeset(String message) {
+  public static @Nullable ChangesetId findChangeset(String message) {
     Matcher trailer = LAST_LINE.matcher(message);
     return trailer.find() ? ChangesetId.parse(trailer.group(1)) : null;
   }

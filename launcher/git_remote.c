@@ -1,0 +1,164 @@
+/*
+ * git-remote-piton: the remote helper of gitremote-helpers(7) for piton::URL_PATH. It relays protocol
+ * v2 to a host cache's socket, and leaves any other PITON_URL to Git's own HTTP helper.
+ */
+#define _GNU_SOURCE
+#include "protocol.h"
+
+#include <errno.h>
+#include <stdarg.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+
+/* A node walks the history of a full clone before it can send a keep-alive. */
+enum { RESPONSE_TIMEOUT_SECONDS = 300, MAX_ATTEMPT_COUNT = 4, MAX_REQUEST_BYTES = 64 << 20 };
+
+static const char SOCKET_SCHEME[] = "unix://";
+
+static const char *url_path, *token;
+
+static _Noreturn __attribute__((format(printf, 1, 2))) void fail(const char *format, ...) {
+  va_list arguments;
+  va_start(arguments, format);
+  fputs("piton: ", stderr);
+  vfprintf(stderr, format, arguments);
+  fputc('\n', stderr);
+  exit(EXIT_ERROR);
+}
+
+static __attribute__((format(printf, 1, 2))) char *format_text(const char *format, ...) {
+  va_list arguments;
+  va_start(arguments, format);
+  char *text;
+  if (vasprintf(&text, format, arguments) < 0) fail("out of memory");
+  va_end(arguments);
+  return text;
+}
+
+/* Keeps the escapes that path has, and escapes each byte that a request line cannot hold. */
+static char *escape_path(const char *path) {
+  struct buffer escaped = {0};
+  for (const unsigned char *next = (const unsigned char *)path; *next != '\0'; next++) {
+    bool is_plain = *next > ' ' && *next < 0x7f && *next != '?' && *next != '#';
+    escaped.size += (size_t)sprintf(reserve_bytes(&escaped, 4), is_plain ? "%c" : "%%%02X", *next);
+  }
+  return escaped.bytes;
+}
+
+static void send_to_git(const char *bytes, size_t size) {
+  if (!write_output(STDOUT_FILENO, bytes, size)) exit(EXIT_ERROR);
+}
+
+static void relay_response(void) {
+  static char bytes[256 << 10];
+  for (size_t size; (size = receive_body_part(bytes, sizeof bytes)) > 0;) send_to_git(bytes, size);
+  if (!is_body_complete()) fail("the host cache's response ended early");
+}
+
+/* Returns whether a host responded. Otherwise stores why not, and whether a retry may succeed. */
+static bool try_sockets(const char *head, const struct buffer *body, struct buffer *reason, bool *is_transient) {
+  for (const char *urls = getenv("PITON_URL"); urls != NULL; urls = strchr(urls, ',') ? strchr(urls, ',') + 1 : NULL) {
+    const char *url = parse_socket_url(urls);
+    if (url == NULL) continue;
+    append_bytes(&pending_replies, body->bytes, body->size);
+    int status = open_request(url + strlen(SOCKET_SCHEME), token, head, false);
+    int error = errno;
+    reason->size = 0;
+    if (status == 200) {
+      relay_response();
+    } else if (status < 0) {
+      char *text = format_text("piton: no response from the host cache: %s\n",
+                               status == STATUS_UNREACHABLE ? strerror(error) : "connection closed");
+      append_bytes(reason, text, strlen(text));
+      free(text);
+    } else {
+      reason->size = receive_body_part(reserve_bytes(reason, 4096), 4096);
+    }
+    close_exchange();
+    *is_transient = status == 429 || status == 503 || status == STATUS_LOST;
+    if (status == 200 || (status > 0 && !*is_transient)) return status == 200;
+  }
+  return false;
+}
+
+/* Every request of protocol v2 is stateless, so any socket may get it, and get it again. */
+static void relay_request(const char *method, const char *suffix, const struct buffer *body) {
+  char *head = format_text("%s %s/%s HTTP/1.1\r\nGit-Protocol: version=2", method, url_path, suffix);
+  struct buffer reason = {0};
+  bool is_transient = false;
+  for (int attempt = 1; !try_sockets(head, body, &reason, &is_transient); attempt++) {
+    if (!is_transient || attempt == MAX_ATTEMPT_COUNT) {
+      write_output(STDERR_FILENO, reason.bytes, reason.size);
+      exit(EXIT_ERROR);
+    }
+    sleep(1);
+  }
+  free_buffer(&reason);
+  free(head);
+}
+
+/* Reads pkt-lines through a flush packet. Returns false if Git has no further request. */
+static bool read_request(struct buffer *body) {
+  body->size = 0;
+  for (char digits[5] = ""; fread(digits, 1, 4, stdin) == 4;) {
+    append_bytes(body, digits, 4);
+    size_t length = strtoul(digits, NULL, 16);
+    if (length == 0) return body->size > 4;
+    if (length > 0xffff || body->size > MAX_REQUEST_BYTES) fail("Git's request exceeds %d bytes", MAX_REQUEST_BYTES);
+    if (length > 4) body->size += fread(reserve_bytes(body, length), 1, length - 4, stdin);
+  }
+  return false;
+}
+
+static int serve_commands(void) {
+  for (char line[256]; fgets(line, sizeof line, stdin) != NULL && strcmp(line, "\n") != 0;) {
+    if (strcmp(line, "capabilities\n") == 0) {
+      send_to_git("stateless-connect\n\n", strlen("stateless-connect\n\n"));
+    } else if (strcmp(line, "stateless-connect git-upload-pack\n") == 0) {
+      struct buffer body = {0};
+      send_to_git("\n", 1);
+      relay_request("GET", "info/refs?service=git-upload-pack", &body);
+      while (read_request(&body)) {
+        relay_request("POST", "git-upload-pack", &body);
+        send_to_git("0002", 4);
+      }
+      break;
+    } else {
+      fail("through a socket, Git can only fetch, with protocol.version=2");
+    }
+  }
+  return 0;
+}
+
+/* The token goes in the environment, where other users cannot read it. */
+static _Noreturn void exec_http_helper(const char *remote, char *url) {
+  for (size_t length = strlen(url); length > 0 && url[length - 1] == '/';) url[--length] = '\0';
+  const char *count = getenv("GIT_CONFIG_COUNT"), *ca_file = getenv("PITON_CA_FILE");
+  int index = count == NULL ? 0 : atoi(count);
+  setenv(format_text("GIT_CONFIG_KEY_%d", index), format_text("http.%s/.extraHeader", url), true);
+  setenv(format_text("GIT_CONFIG_VALUE_%d", index), format_text("Authorization: Bearer %s", token), true);
+  setenv("GIT_CONFIG_COUNT", format_text("%d", index + 1), true);
+  if (ca_file != NULL && ca_file[0] != '\0') setenv("GIT_SSL_CAINFO", ca_file, true);
+  execlp("git", "git", "remote-http", remote, format_text("%s%s", url, url_path), (char *)NULL);
+  fail("cannot run git remote-http: %s", strerror(errno));
+}
+
+int run_git_remote(char **arguments) {
+  if (arguments[0] == NULL || arguments[1] == NULL || strncmp(arguments[1], "/git/", strlen("/git/")) != 0) {
+    fail("the remote is not piton::/git/repo.git, piton::/git/paths/PATHS.git or piton::/git/view/PATHS.git");
+  }
+  url_path = escape_path(arguments[1]);
+  token = copy_field(getenv("PITON_TOKEN"), "");
+  if (!is_token_valid(token)) fail("PITON_TOKEN is not set to a token");
+  if (parse_socket_url(getenv("PITON_URL")) != NULL) {
+    exchange_timeout_seconds = RESPONSE_TIMEOUT_SECONDS;
+    return serve_commands();
+  }
+  char *url = copy_field(getenv("PITON_URL"), ",");
+  if (strncmp(url, "http://", strlen("http://")) != 0 && strncmp(url, "https://", strlen("https://")) != 0) {
+    fail("PITON_URL does not start with unix:///, http:// or https://");
+  }
+  exec_http_helper(arguments[0], url);
+}

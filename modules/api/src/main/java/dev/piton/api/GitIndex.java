@@ -1,0 +1,56 @@
+package dev.piton.api;
+
+import dev.piton.model.ChangesetId;
+import dev.piton.model.TreeId;
+import dev.piton.model.git.GitId;
+import dev.piton.model.git.GitIdList;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The two-way map between Piton's objects and Git's. It is a function of replicated state, and the
+ * first commit id that it returns seals it. A call waits for a store's derivation, and is
+ * UNAVAILABLE if that lags past the deadline. Thread-safe.
+ */
+public interface GitIndex {
+  /** The most ids, trees or sequences of one call. */
+  int MAX_BATCH_COUNT = 2048;
+
+  /** A list of objects ends with the one that brings its held content to this size. */
+  int MAX_BATCH_BYTES = 1 << 20;
+
+  /**
+   * Returns the commit of a changeset other than genesis: a {@link GitObject.Commit}, or {@link
+   * GitObject.Missing} if it was imported and is not in the archive.
+   */
+  GitObject readCommit(ChangesetId changeset);
+
+  /** Reads ahead: returns the commits of up to {@code count} sequences, from {@code last} down. */
+  List<GitObject> readCommits(long last, int count);
+
+  /** Returns the id list of each of {@code trees}, which have no shards, and belong to a commit. */
+  List<GitIdList> readIdLists(List<TreeId> trees);
+
+  /**
+   * Returns the objects of a prefix of {@code ids}, at least one.
+   *
+   * @param confirmsAbsence whether {@link GitObject.Missing} must be certain
+   */
+  List<GitObject> findObjects(List<GitId> ids, boolean confirmsAbsence);
+
+  /** Returns the object if a cache has it in memory. It never waits. */
+  default @Nullable GitObject peekObject(GitId id) {
+    return null;
+  }
+
+  /** As {@link #findObjects}, for all of any number of {@code ids}. */
+  default List<GitObject> findAllObjects(List<GitId> ids, boolean confirmsAbsence) {
+    List<GitObject> objects = new ArrayList<>(ids.size());
+    while (objects.size() < ids.size()) {
+      int end = Math.min(ids.size(), objects.size() + MAX_BATCH_COUNT);
+      objects.addAll(findObjects(ids.subList(objects.size(), end), confirmsAbsence));
+    }
+    return objects;
+  }
+}

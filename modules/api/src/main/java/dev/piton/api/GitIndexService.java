@@ -1,0 +1,102 @@
+package dev.piton.api;
+
+import static dev.piton.api.ServiceCall.Kind.LOOKUP;
+
+import dev.piton.model.ChangesetId;
+import dev.piton.model.Codec;
+import dev.piton.model.Decoder;
+import dev.piton.model.TreeId;
+import dev.piton.model.git.GitId;
+import dev.piton.model.git.GitIdList;
+import java.util.List;
+
+/** {@link GitIndex} as calls of a service. */
+public record GitIndexService(Repository repository) implements GitIndex {
+  private record Range(long last, int count) {}
+
+  private record Lookup(List<GitId> ids, boolean confirmsAbsence) {}
+
+  private static final Codec<GitObject> OBJECT =
+      new Codec<>(GitObject::writeTo, GitObject::readFrom).toMessageCodec();
+
+  private static final ServiceMethod<ChangesetId, GitObject> READ_COMMIT =
+      new ServiceMethod<>(
+          "git.read-commit",
+          LOOKUP,
+          new Codec<>((id, encoder) -> encoder.writeDigest(id.digest()), Decoder::readChangesetId),
+          OBJECT);
+
+  private static final ServiceMethod<Range, List<GitObject>> READ_COMMITS =
+      new ServiceMethod<>(
+          "git.read-commits",
+          LOOKUP,
+          new Codec<>(
+              (range, encoder) -> encoder.writeVarint(range.last()).writeVarint(range.count()),
+              decoder ->
+                  new Range(decoder.readVarint(), Math.min(decoder.readInt(), MAX_BATCH_COUNT))),
+          OBJECT.toListCodec());
+
+  private static final ServiceMethod<List<TreeId>, List<GitIdList>> READ_ID_LISTS =
+      new ServiceMethod<>(
+          "git.read-id-lists",
+          LOOKUP,
+          new Codec<>(
+              (trees, encoder) ->
+                  encoder.writeList(trees, (id, output) -> output.writeDigest(id.digest())),
+              decoder ->
+                  decoder.readList(
+                      "tree count", MAX_BATCH_COUNT, input -> new TreeId(input.readDigest()))),
+          new Codec<>(GitIdList::writeTo, GitIdList::readFrom).toListCodec());
+
+  private static final ServiceMethod<Lookup, List<GitObject>> FIND_OBJECTS =
+      new ServiceMethod<>(
+          "git.find-objects",
+          LOOKUP,
+          new Codec<>(
+              (lookup, encoder) ->
+                  encoder
+                      .writeList(lookup.ids(), (id, output) -> id.writeTo(output))
+                      .writeBoolean(lookup.confirmsAbsence()),
+              decoder ->
+                  new Lookup(
+                      decoder.readList("id count", MAX_BATCH_COUNT, GitId::readFrom),
+                      decoder.readBoolean())),
+          OBJECT.toListCodec());
+
+  /** Makes a node answer this service's calls from {@code index}. */
+  public static void addHandlers(ServiceRegistry registry, GitIndex index) {
+    registry.addHandler(READ_COMMIT, (_, changeset) -> index.readCommit(changeset));
+    registry.addHandler(READ_COMMITS, (_, range) -> index.readCommits(range.last(), range.count()));
+    registry.addHandler(READ_ID_LISTS, (_, trees) -> index.readIdLists(trees));
+    registry.addHandler(
+        FIND_OBJECTS, (_, lookup) -> index.findObjects(lookup.ids(), lookup.confirmsAbsence()));
+  }
+
+  @Override
+  public GitObject readCommit(ChangesetId changeset) {
+    return READ_COMMIT.call(repository, changeset);
+  }
+
+  @Override
+  public List<GitObject> readCommits(long last, int count) {
+    return READ_COMMITS.call(repository, new Range(last, count));
+  }
+
+  @Override
+  public List<GitIdList> readIdLists(List<TreeId> trees) {
+    List<GitIdList> lists = READ_ID_LISTS.call(repository, trees);
+    Decoder.check(lists.size() == trees.size(), "a response lacks id lists");
+    return lists;
+  }
+
+  @Override
+  public List<GitObject> findObjects(List<GitId> ids, boolean confirmsAbsence) {
+    List<GitObject> objects = FIND_OBJECTS.call(repository, new Lookup(ids, confirmsAbsence));
+    Decoder.check(
+        objects.isEmpty() == ids.isEmpty()
+            && objects.size() <= ids.size()
+            && objects.stream().map(GitObject::id).toList().equals(ids.subList(0, objects.size())),
+        "a response has other Git objects than those requested");
+    return objects;
+  }
+}

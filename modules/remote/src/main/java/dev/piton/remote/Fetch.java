@@ -1,0 +1,161 @@
+package dev.piton.remote;
+
+import dev.piton.api.Deadline;
+import dev.piton.api.RequestContext;
+import dev.piton.model.ErrorCode;
+import dev.piton.model.MemoryLimitException;
+import dev.piton.model.PitonException;
+import dev.piton.model.git.GitId;
+import dev.piton.remote.pack.ClientState;
+import dev.piton.remote.pack.CommitNode;
+import dev.piton.remote.pack.CommitSelection;
+import dev.piton.remote.pack.GitObjects;
+import dev.piton.remote.pack.ObjectSelection;
+import dev.piton.remote.pack.PackSender;
+import dev.piton.remote.wire.FetchRequest;
+import dev.piton.remote.wire.PacketWriter;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The steps of one fetch request that both protocol versions share. Not thread-safe. */
+final class Fetch {
+  private static final Duration KEEP_ALIVE_INTERVAL = Duration.ofSeconds(2);
+
+  private final GitObjects objects;
+  private final Namespace namespace;
+  private final FetchRequest request;
+  private final RemoteResponse response;
+  private final Namespace.Wants wants;
+  private final List<CommitNode> haves;
+  private @Nullable CommitSelection commits;
+  private Deadline keepAliveTime = Deadline.after(KEEP_ALIVE_INTERVAL);
+
+  Fetch(GitObjects objects, Namespace namespace, FetchRequest request, RemoteResponse response) {
+    this.objects = objects;
+    this.namespace = namespace;
+    this.request = request;
+    this.response = response;
+    this.wants = namespace.resolveWants(request);
+    this.haves = namespace.findHaves(request.getHaves(), request.hasOption("wait-for-done"));
+  }
+
+  /**
+   * Returns the haves to acknowledge. A client sends no ancestor of those, so a draft is left out:
+   * its base says more. Main is a chain, so one of them is enough to send a pack.
+   */
+  List<GitId> listCommonCommits() {
+    return haves.stream()
+        .filter(have ->
+            have.commit().isOnMain()
+                || have.parents().isEmpty()
+                || request.getShallows().contains(have.getId())
+                || request.hasOption("wait-for-done"))
+        .map(CommitNode::getId)
+        .toList();
+  }
+
+  CommitSelection selectCommits() {
+    if (commits == null) {
+      ClientState client =
+          new ClientState(
+              haves,
+              wants.commits().isEmpty()
+                  ? List.of()
+                  : namespace.findCommits(List.copyOf(request.getShallows())));
+      long excludedSequence =
+          request.getExcludedRefs().stream().mapToLong(this::resolveExcludedRef).max().orElse(0);
+      commits =
+          computeWithMemory(() ->
+              CommitSelection.select(objects, request, client, wants.commits(), excludedSequence));
+    }
+    return commits;
+  }
+
+  void writeShallowLines() throws IOException {
+    for (GitId id : selectCommits().getNewShallows()) {
+      response.getWriter().writeLine("shallow " + id);
+    }
+    for (GitId id : selectCommits().getUnshallows()) {
+      response.getWriter().writeLine("unshallow " + id);
+    }
+  }
+
+  void sendPack(boolean hasSideBand) throws IOException {
+    PacketWriter writer = response.getWriter();
+    CommitSelection selectedCommits = selectCommits();
+    response.beginPack(hasSideBand);
+    try {
+      ObjectSelection selection =
+          computeWithMemory(() -> {
+            ObjectSelection result =
+                new ObjectSelection(
+                    objects, selectedCommits, hasSideBand ? this::sendKeepAlive : () -> {});
+            // A wanted tree is walked whole, so it precedes any comparison with a base.
+            result.addWantedObjects(wants.otherObjects(), wants.filter());
+            result.addCommitContents(selectedCommits, wants.filter(), wants.hint());
+            return result;
+          });
+      response.reserveMemory(selection.getContentBytes());
+      PackSender.sendPack(
+          objects,
+          selection,
+          response.isCompressed(),
+          hasSideBand ? writer.openDataBand() : writer.getRawOutput());
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+    if (hasSideBand) {
+      writer.writeFlush();
+    }
+  }
+
+  private void sendKeepAlive() {
+    if (keepAliveTime.isExpired()) {
+      keepAliveTime = Deadline.after(KEEP_ALIVE_INTERVAL);
+      try {
+        response.getWriter().sendKeepAlive();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+
+  private long resolveExcludedRef(String name) {
+    List<String> names = List.of(name, "refs/tags/" + name, "refs/heads/" + name);
+    List<GitId> ids =
+        namespace.listRefs(names).stream()
+            .filter(ref -> names.contains(ref.name()))
+            .<GitId>mapMulti((ref, sink) -> {
+              if (ref.id() != null) {
+                sink.accept(ref.id());
+              }
+            })
+            .toList();
+    return namespace.findCommits(ids).stream()
+        .filter(commit -> commit.commit().isOnMain())
+        .mapToLong(CommitNode::getMainSequence)
+        .findFirst()
+        .orElseThrow(() ->
+            PitonException.invalidRequest(
+                "deepen-not=" + PitonException.quoteValue(name) + " is not a ref on main"));
+  }
+
+  private static <T> T computeWithMemory(Supplier<T> selection) {
+    try {
+      return RequestContext.getCurrent().computeWithMemory(selection);
+    } catch (MemoryLimitException e) {
+      throw e.getCode() != ErrorCode.TOO_LARGE
+          ? e
+          : new PitonException(
+              ErrorCode.TOO_LARGE,
+              ("this node lacks the memory for such a fetch (%s); use --depth, --filter, the URL"
+                      + " /git/paths/PATHS.git or a region cache")
+                  .formatted(e.getMessage()),
+              e);
+    }
+  }
+}

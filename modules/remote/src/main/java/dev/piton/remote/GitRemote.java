@@ -1,0 +1,96 @@
+package dev.piton.remote;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.piton.api.Repository;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.ErrorCode;
+import dev.piton.model.PitonException;
+import dev.piton.model.git.GitId;
+import dev.piton.remote.pack.GitObjects;
+import dev.piton.remote.wire.PacketReader;
+import dev.piton.remote.wire.PacketWriter;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One node's side of Git's smart HTTP protocol. Thread-safe. */
+public final class GitRemote {
+  public static final String UPLOAD_PACK = "git-upload-pack";
+  public static final String RECEIVE_PACK = "git-receive-pack";
+
+  static final String AGENT = "agent=piton";
+  static final String OBJECT_FORMAT = "object-format=sha1";
+
+  private static final int MAX_LISTED_VIEW_COUNT = 20_000;
+
+  private final Repository repository;
+  private final TreeRequests treeRequests = new TreeRequests();
+  private final Cache<GitId, ChangesetId> listedViews =
+      Caffeine.newBuilder().maximumSize(MAX_LISTED_VIEW_COUNT).executor(Runnable::run).build();
+
+  public GitRemote(Repository repository) {
+    this.repository = repository;
+  }
+
+  /**
+   * Answers {@code GET URL/info/refs?service=SERVICE}. A failure precedes all output.
+   *
+   * @param protocol the header Git-Protocol
+   */
+  public void writeAdvertisement(
+      RemoteUrl url, @Nullable String service, @Nullable String protocol, OutputStream output)
+      throws IOException {
+    if (RECEIVE_PACK.equals(service)) {
+      throw createPushError();
+    }
+    if (!UPLOAD_PACK.equals(service)) {
+      throw PitonException.invalidRequest(
+          "service is not " + UPLOAD_PACK + "; Git's dumb protocol is not supported");
+    }
+    PacketWriter writer = new PacketWriter(output);
+    if (isV2(protocol)) {
+      UploadPackV2.writeAdvertisement(writer);
+    } else {
+      UploadPackV0.writeAdvertisement(
+          openNamespace(url, new GitObjects(repository)).listRefs(List.of()), writer);
+    }
+  }
+
+  /**
+   * Answers {@code POST URL/git-upload-pack}. The caller passes a failure to {@link
+   * RemoteResponse#sendError}, since Git does not print the body of an HTTP error here.
+   */
+  public void serveUploadPack(
+      RemoteUrl url, @Nullable String protocol, InputStream body, RemoteResponse response)
+      throws IOException {
+    GitObjects objects = new GitObjects(repository);
+    Namespace namespace = openNamespace(url, objects);
+    PacketReader reader = new PacketReader(new BufferedInputStream(body));
+    if (isV2(protocol)) {
+      new UploadPackV2(objects, namespace, response).serveCommand(reader);
+    } else {
+      new UploadPackV0(objects, namespace, response).serveRequest(reader);
+    }
+  }
+
+  public static PitonException createPushError() {
+    return new PitonException(
+        ErrorCode.FORBIDDEN,
+        "this remote accepts no push; create a draft with `piton commit`, or land with `piton land`");
+  }
+
+  private Namespace openNamespace(RemoteUrl url, GitObjects objects) {
+    return switch (url) {
+      case RemoteUrl.Whole whole -> new RepositoryNamespace(objects, whole.hint(), treeRequests);
+      case RemoteUrl.View view -> new ViewNamespace(objects, view, listedViews);
+    };
+  }
+
+  private static boolean isV2(@Nullable String protocol) {
+    return protocol != null && List.of(protocol.split(":", -1)).contains("version=2");
+  }
+}

@@ -1,0 +1,59 @@
+package dev.piton.remote;
+
+import dev.piton.model.PitonException;
+import dev.piton.remote.wire.PacketWriter;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.function.LongConsumer;
+
+/**
+ * The body of one response, and the form in which it can still report an error. Not thread-safe.
+ */
+public final class RemoteResponse {
+  private enum Section {
+    LINES,
+    SIDE_BAND,
+    RAW_PACK
+  }
+
+  private final PacketWriter writer;
+  private final boolean isCompressed;
+  private final LongConsumer memoryReservation;
+  private Section section = Section.LINES;
+
+  /**
+   * @param isCompressed whether the network is slow enough to deflate a pack
+   * @param memoryReservation waits for the memory to stream content of that size
+   */
+  public RemoteResponse(OutputStream output, boolean isCompressed, LongConsumer memoryReservation) {
+    this.writer = new PacketWriter(output);
+    this.isCompressed = isCompressed;
+    this.memoryReservation = memoryReservation;
+  }
+
+  /** Ends the response so that Git prints {@code error}. Throws it if the protocol has no way. */
+  public void sendError(PitonException error) throws IOException {
+    String message = "piton: " + error.getMessage();
+    switch (section) {
+      case LINES -> writer.writeError(message);
+      case SIDE_BAND -> writer.writeBandError(message);
+      case RAW_PACK -> throw error;
+    }
+  }
+
+  PacketWriter getWriter() {
+    return writer;
+  }
+
+  boolean isCompressed() {
+    return isCompressed;
+  }
+
+  void reserveMemory(long contentBytes) {
+    memoryReservation.accept(contentBytes);
+  }
+
+  void beginPack(boolean hasSideBand) {
+    section = hasSideBand ? Section.SIDE_BAND : Section.RAW_PACK;
+  }
+}

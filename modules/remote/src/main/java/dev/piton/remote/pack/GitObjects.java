@@ -1,0 +1,191 @@
+package dev.piton.remote.pack;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.piton.api.Blobs;
+import dev.piton.api.Deadline;
+import dev.piton.api.GitIndex;
+import dev.piton.api.GitObject;
+import dev.piton.api.Repository;
+import dev.piton.api.RequestContext;
+import dev.piton.model.CorruptDataException;
+import dev.piton.model.Limits;
+import dev.piton.model.PitonException;
+import dev.piton.model.Tree;
+import dev.piton.model.TreeId;
+import dev.piton.model.git.GitId;
+import dev.piton.model.git.GitIdList;
+import dev.piton.model.git.GitTreeEntry;
+import dev.piton.model.git.GitType;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Loads the Git objects of one request in batches, through the node's caches. Not thread-safe. */
+public final class GitObjects {
+  /** An import archives its commits a moment after it has landed them. */
+  private static final Duration ARCHIVE_TIMEOUT = Duration.ofSeconds(2);
+
+  private static final Duration ARCHIVE_POLL_INTERVAL = Duration.ofMillis(250);
+  private static final int MAX_ARCHIVED_TREE_BYTES = 64 << 20;
+
+  private final Repository repository;
+  private final GitIndex index;
+  private final Map<GitId, GitTree> syntheticTrees = new HashMap<>();
+
+  public GitObjects(Repository repository) {
+    this.repository = repository;
+    this.index = repository.getGitIndex();
+  }
+
+  public Repository getRepository() {
+    return repository;
+  }
+
+  public GitIndex getIndex() {
+    return index;
+  }
+
+  /** Adds a tree that exists only in this request, and returns its id. */
+  public GitId addSyntheticTree(List<GitTreeEntry> entries) {
+    GitId id = GitId.compute(GitType.TREE, GitTreeEntry.formatTree(new ArrayList<>(entries)));
+    syntheticTrees.put(id, new GitTree(new TreeRef(id, null), entries, null));
+    return id;
+  }
+
+  /** Returns objects that others refer to. NOT_FOUND if the archive lacks one. */
+  public List<GitObject> readReferencedObjects(List<GitId> ids) {
+    Deadline deadline = Deadline.after(ARCHIVE_TIMEOUT);
+    while (true) {
+      List<GitObject> objects = index.findAllObjects(ids, true);
+      GitObject missing =
+          objects.stream().filter(GitObject.Missing.class::isInstance).findFirst().orElse(null);
+      if (missing == null) {
+        return objects;
+      }
+      if (deadline.isExpired()) {
+        throw PitonException.notFound(
+            ("object %s belongs to imported history whose original Git objects Piton lacks; an"
+                    + " operator adds them with `piton import` from a complete clone. A smaller"
+                    + " --depth may avoid that history")
+                .formatted(missing.id()));
+      }
+      Deadline.after(ARCHIVE_POLL_INTERVAL).sleepUntilExpired();
+    }
+  }
+
+  /** Returns each of {@code refs} by its id, in a few round trips. */
+  public Map<GitId, GitTree> loadTrees(Collection<TreeRef> refs) {
+    Map<GitId, GitTree> trees = new HashMap<>();
+    Map<GitId, TreeId> sources = new HashMap<>();
+    Set<GitId> unresolvedIds = new LinkedHashSet<>();
+    for (TreeRef ref : refs) {
+      GitTree synthetic = syntheticTrees.get(ref.id());
+      if (synthetic != null) {
+        trees.put(ref.id(), synthetic);
+      } else if (ref.source() != null) {
+        sources.put(ref.id(), ref.source());
+      } else {
+        unresolvedIds.add(ref.id());
+      }
+    }
+    unresolvedIds.removeAll(sources.keySet());
+    List<GitObject.Stored> archivedTrees = new ArrayList<>();
+    for (GitObject object : readReferencedObjects(List.copyOf(unresolvedIds))) {
+      switch (object) {
+        case GitObject.Directory directory -> sources.put(object.id(), directory.tree());
+        case GitObject.Stored stored when stored.type() == GitType.TREE ->
+            archivedTrees.add(stored);
+        default -> throw new CorruptDataException("Git object " + object.id() + " is not a tree");
+      }
+    }
+    loadArchivedTrees(archivedTrees, trees);
+    Map<TreeId, List<GitTreeEntry>> entries = loadEntries(sources.values());
+    sources.forEach((id, source) ->
+        trees.put(
+            id, new GitTree(new TreeRef(id, source), requireNonNull(entries.get(source)), null)));
+    return trees;
+  }
+
+  /** Returns the Git entries of each of {@code directories}, in Piton's order. */
+  public Map<TreeId, List<GitTreeEntry>> loadEntries(Collection<TreeId> directories) {
+    Map<TreeId, Tree> objects = new HashMap<>();
+    List<TreeId> unsharded = new ArrayList<>();
+    for (Set<TreeId> pending = new LinkedHashSet<>(directories); !pending.isEmpty(); ) {
+      Set<TreeId> shards = new LinkedHashSet<>();
+      repository
+          .readObjects(pending)
+          .forEach(object -> {
+            Tree tree = repository.parseTree(object);
+            objects.put((TreeId) object.id(), tree);
+            if (tree.hasShards()) {
+              tree.members().forEach(shard -> shards.add(((Tree.Shard) shard).value().id()));
+            } else {
+              unsharded.add((TreeId) object.id());
+            }
+          });
+      shards.removeIf(objects::containsKey);
+      pending = shards;
+    }
+    Map<TreeId, GitIdList> lists = new HashMap<>();
+    for (int start = 0; start < unsharded.size(); start += GitIndex.MAX_BATCH_COUNT) {
+      List<TreeId> batch =
+          unsharded.subList(start, Math.min(unsharded.size(), start + GitIndex.MAX_BATCH_COUNT));
+      List<GitIdList> batchLists = index.readIdLists(batch);
+      for (int position = 0; position < batch.size(); position++) {
+        lists.put(batch.get(position), batchLists.get(position));
+      }
+    }
+    Map<TreeId, List<GitTreeEntry>> entriesById = new HashMap<>();
+    for (TreeId directory : directories) {
+      List<GitTreeEntry> entries = new ArrayList<>();
+      addEntries(directory, objects, lists, entries);
+      entriesById.put(directory, entries);
+    }
+    return entriesById;
+  }
+
+  private static void addEntries(
+      TreeId id,
+      Map<TreeId, Tree> objects,
+      Map<TreeId, GitIdList> lists,
+      List<GitTreeEntry> entries) {
+    Tree tree = requireNonNull(objects.get(id));
+    if (!tree.hasShards()) {
+      GitTreeEntry.addEntries(tree, requireNonNull(lists.get(id)), entries);
+      return;
+    }
+    for (Tree.Member shard : tree.members()) {
+      addEntries(((Tree.Shard) shard).value().id(), objects, lists, entries);
+    }
+  }
+
+  private void loadArchivedTrees(List<GitObject.Stored> archived, Map<GitId, GitTree> trees) {
+    RequestContext.getCurrent()
+        .holdMemory(archived.stream().mapToLong(tree -> tree.content().sizeBytes()).sum());
+    List<GitObject.Stored> smallTrees = new ArrayList<>();
+    for (GitObject.Stored tree : archived) {
+      Limits.checkLimit("tree size_bytes", tree.content().sizeBytes(), MAX_ARCHIVED_TREE_BYTES);
+      if (tree.content().manifest() == null) {
+        smallTrees.add(tree);
+      } else {
+        trees.put(tree.id(), parseTree(tree.id(), Blobs.readBytes(repository, tree.content())));
+      }
+    }
+    var contents =
+        repository.readObjects(smallTrees.stream().map(tree -> tree.content().id()).toList());
+    for (int position = 0; position < smallTrees.size(); position++) {
+      GitId id = smallTrees.get(position).id();
+      trees.put(id, parseTree(id, repository.decodeContent(contents.get(position))));
+    }
+  }
+
+  private static GitTree parseTree(GitId id, byte[] content) {
+    return new GitTree(new TreeRef(id, null), GitTreeEntry.parseTree(content), content);
+  }
+}

@@ -1,0 +1,303 @@
+package dev.piton.remote.pack;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.piton.api.GitObject;
+import dev.piton.api.RequestContext;
+import dev.piton.model.FileMode;
+import dev.piton.model.PathSelection;
+import dev.piton.model.TreeValue;
+import dev.piton.model.git.GitId;
+import dev.piton.model.git.GitNames;
+import dev.piton.model.git.GitTreeEntry;
+import dev.piton.model.git.GitType;
+import dev.piton.remote.wire.ObjectFilter;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The objects of a pack, each once. A pack starts with its count, so they are selected before any
+ * is sent; a blob takes one bit of its tree's plan.
+ *
+ * <p>Each tree is compared with a base, whose entries are skipped. The walk is breadth-first with
+ * parents before children, so a base has always been visited before the trees that rely on it.
+ */
+public final class ObjectSelection {
+  /** The trees that one round trip loads. */
+  static final int BATCH_TREE_COUNT = 512;
+
+  private static final int BATCH_COMMIT_COUNT = 256;
+  private static final int PLAN_HEAP_BYTES = 200;
+  private static final int LARGE_TREE_COUNT = 20_000;
+
+  /** A small pack keeps its trees, and a larger one loads them again. */
+  private static final long MAX_KEPT_BYTES = 1 << 20;
+
+  /**
+   * What one tree adds to the pack.
+   *
+   * @param blobs the indexes of the entries whose content is sent; null for none
+   */
+  record TreePlan(TreeRef tree, boolean isSent, @Nullable BitSet blobs, @Nullable GitTree kept) {}
+
+  /**
+   * A tree to load.
+   *
+   * @param paths what to select in it; null for a sibling of a hint, which sends only itself
+   */
+  private record Visit(
+      TreeRef tree,
+      boolean isSent,
+      @Nullable TreeRef base,
+      @Nullable PathSelection paths,
+      ObjectFilter filter,
+      int depth) {}
+
+  private final GitObjects objects;
+  private final Runnable progressListener;
+  private final GitIdSet sentIds = new GitIdSet();
+  private final GitIdSet expandedIds = new GitIdSet();
+  private final Deque<Visit> visits = new ArrayDeque<>();
+  private final List<CommitNode> commits;
+  private final List<TreePlan> treePlans = new ArrayList<>();
+  private final List<GitObject> looseObjects = new ArrayList<>();
+  private final long commitHeapBytes;
+  private long objectCount;
+  private long contentBytes;
+  private long keptBytes;
+
+  /** {@code progressListener} is called between steps. */
+  public ObjectSelection(GitObjects objects, CommitSelection selection, Runnable progressListener) {
+    this.objects = objects;
+    this.progressListener = progressListener;
+    this.commits = selection.listSentCommits();
+    this.commitHeapBytes = selection.getHeapBytes();
+    this.objectCount = commits.size();
+  }
+
+  /**
+   * Adds the trees and blobs of the commits.
+   *
+   * @param hint limits each commit to a sparse checkout of these paths, and gives the wanted ones
+   *     all of that checkout, whatever the filter
+   */
+  public void addCommitContents(
+      CommitSelection selection, ObjectFilter filter, @Nullable PathSelection hint) {
+    if (hint != null) {
+      for (CommitNode want : selection.listSentWants()) {
+        addRoot(want, selection.findBestHave(), hint, ObjectFilter.NONE);
+      }
+      runVisits();
+    }
+    if (filter.depthLimit() == 0) {
+      return;
+    }
+    Set<CommitNode> completeCommits =
+        Set.copyOf(hint == null ? List.of() : selection.listSentWants());
+    for (CommitNode commit : commits) {
+      if (!completeCommits.contains(commit)) {
+        addRoot(
+            commit, selection.findBase(commit), hint == null ? PathSelection.ALL : hint, filter);
+      }
+      if (visits.size() == BATCH_COMMIT_COUNT) {
+        runVisits();
+      }
+    }
+    runVisits();
+  }
+
+  /** Adds trees and blobs that the client named, and what the filter leaves of those trees. */
+  public void addWantedObjects(List<GitObject> wants, ObjectFilter filter) {
+    for (GitObject want : wants) {
+      if (want instanceof GitObject.Directory directory) {
+        addTree(new TreeRef(want.id(), directory.tree()), null, PathSelection.ALL, filter, 0);
+      } else if (want instanceof GitObject.Stored stored && stored.type() == GitType.TREE) {
+        addTree(new TreeRef(want.id(), null), null, PathSelection.ALL, filter, 0);
+      } else {
+        addLooseObject(want, ObjectFilter.NONE);
+      }
+    }
+    runVisits();
+  }
+
+  private void addRoot(
+      CommitNode commit, @Nullable CommitNode base, PathSelection paths, ObjectFilter filter) {
+    if (base == null || !base.tree().id().equals(commit.tree().id())) {
+      addTree(commit.tree(), base == null ? null : base.tree(), paths, filter, 0);
+    }
+  }
+
+  private void addTree(
+      TreeRef tree,
+      @Nullable TreeRef base,
+      @Nullable PathSelection paths,
+      ObjectFilter filter,
+      int depth) {
+    boolean isSent = sentIds.add(tree.id());
+    boolean isExpanded = paths != null && depth + 1 < filter.depthLimit();
+    // Only a walk of everything under a tree stands for the same tree at another path.
+    if (paths != null && paths.isSelected() && filter.depthLimit() == Integer.MAX_VALUE) {
+      isExpanded = expandedIds.add(tree.id());
+    }
+    objectCount += isSent ? 1 : 0;
+    if (isExpanded) {
+      visits.add(new Visit(tree, isSent, base, paths, filter, depth));
+    } else if (isSent) {
+      treePlans.add(new TreePlan(tree, true, null, null));
+    }
+  }
+
+  private void runVisits() {
+    while (!visits.isEmpty()) {
+      List<Visit> batch = new ArrayList<>();
+      List<TreeRef> refs = new ArrayList<>();
+      while (!visits.isEmpty() && batch.size() < BATCH_TREE_COUNT) {
+        Visit visit = visits.removeFirst();
+        batch.add(visit);
+        refs.add(visit.tree());
+        if (visit.base() != null) {
+          refs.add(visit.base());
+        }
+      }
+      Map<GitId, GitTree> trees = objects.loadTrees(refs);
+      recordProgress(trees.values().stream().mapToLong(GitTree::getHeapBytes).sum());
+      Map<GitId, ObjectFilter> unresolvedBlobs = new HashMap<>();
+      for (Visit visit : batch) {
+        expandTree(
+            visit,
+            requireNonNull(trees.get(visit.tree().id())),
+            visit.base() == null ? null : trees.get(visit.base().id()),
+            unresolvedBlobs);
+      }
+      for (GitObject blob : objects.readReferencedObjects(List.copyOf(unresolvedBlobs.keySet()))) {
+        addLooseObject(blob, requireNonNull(unresolvedBlobs.get(blob.id())));
+      }
+    }
+  }
+
+  private void expandTree(
+      Visit visit, GitTree tree, @Nullable GitTree base, Map<GitId, ObjectFilter> unresolvedBlobs) {
+    BaseEntries baseEntries = new BaseEntries(base == null ? List.of() : base.entries());
+    PathSelection paths = requireNonNull(visit.paths());
+    long blobLimitBytes = visit.filter().blobLimitBytes();
+    BitSet blobs = new BitSet(0);
+    for (int index = 0; index < tree.entries().size(); index++) {
+      GitTreeEntry entry = tree.entries().get(index);
+      boolean isTree = entry.mode() == FileMode.DIRECTORY;
+      if (!isTree && (blobLimitBytes == 0 || entry.mode() == FileMode.SUBMODULE)) {
+        continue;
+      }
+      GitTreeEntry old = baseEntries.findEntry(entry, index);
+      if (old != null && old.id().equals(entry.id()) && old.mode() != FileMode.SUBMODULE) {
+        continue;
+      }
+      if (isTree) {
+        addTree(
+            TreeRef.of(entry),
+            old != null && old.mode() == FileMode.DIRECTORY ? TreeRef.of(old) : null,
+            paths.isSelected() ? paths : paths.getChild(getPitonName(entry)),
+            visit.filter(),
+            visit.depth() + 1);
+      } else if (entry.source() == null || !(entry.source().value() instanceof TreeValue.File)) {
+        unresolvedBlobs.put(entry.id(), visit.filter());
+      } else if (entry.source().value().sizeBytes() < blobLimitBytes && sentIds.add(entry.id())) {
+        blobs.set(index);
+        objectCount++;
+        contentBytes += entry.source().value().sizeBytes();
+      }
+    }
+    if (visit.isSent() || !blobs.isEmpty()) {
+      boolean isKept = keptBytes < MAX_KEPT_BYTES;
+      keptBytes += isKept ? tree.getHeapBytes() : 0;
+      treePlans.add(
+          new TreePlan(
+              tree.ref(), visit.isSent(), blobs.isEmpty() ? null : blobs, isKept ? tree : null));
+    }
+  }
+
+  private static String getPitonName(GitTreeEntry entry) {
+    return entry.source() != null ? entry.source().name() : GitNames.escapeName(entry.name());
+  }
+
+  private void addLooseObject(GitObject object, ObjectFilter filter) {
+    long sizeBytes =
+        object instanceof GitObject.Stored stored
+            ? stored.content().sizeBytes()
+            : object.getHeldBytes();
+    if (sizeBytes < filter.blobLimitBytes() && sentIds.add(object.id())) {
+      looseObjects.add(object);
+      objectCount++;
+      contentBytes += sizeBytes;
+    }
+  }
+
+  /** Charges the request for the selection and for {@code batchBytes}. */
+  void recordProgress(long batchBytes) {
+    RequestContext context = RequestContext.getCurrent();
+    context.restartDeadline();
+    context.checkDeadline();
+    long planCount = (long) treePlans.size() + visits.size() + looseObjects.size();
+    context.expectResponseBytes(planCount > LARGE_TREE_COUNT ? Long.MAX_VALUE : contentBytes);
+    context.holdMemory(
+        commitHeapBytes
+            + sentIds.getHeapBytes()
+            + expandedIds.getHeapBytes()
+            + PLAN_HEAP_BYTES * planCount
+            + keptBytes
+            + batchBytes);
+    progressListener.run();
+  }
+
+  long getObjectCount() {
+    return objectCount;
+  }
+
+  /** Returns the size of the blobs. */
+  public long getContentBytes() {
+    return contentBytes;
+  }
+
+  List<CommitNode> getCommits() {
+    return commits;
+  }
+
+  List<TreePlan> getTreePlans() {
+    return treePlans;
+  }
+
+  List<GitObject> getLooseObjects() {
+    return looseObjects;
+  }
+
+  /** Finds entries by name. Most have the same index in both trees, and need no map. */
+  private static final class BaseEntries {
+    private final List<GitTreeEntry> entries;
+    private final Map<ByteBuffer, GitTreeEntry> entriesByName = new HashMap<>();
+
+    BaseEntries(List<GitTreeEntry> entries) {
+      this.entries = entries;
+    }
+
+    @Nullable GitTreeEntry findEntry(GitTreeEntry entry, int index) {
+      if (entries.isEmpty()) {
+        return null;
+      }
+      if (index < entries.size() && Arrays.equals(entries.get(index).name(), entry.name())) {
+        return entries.get(index);
+      }
+      if (entriesByName.isEmpty()) {
+        entries.forEach(old -> entriesByName.put(ByteBuffer.wrap(old.name()), old));
+      }
+      return entriesByName.get(ByteBuffer.wrap(entry.name()));
+    }
+  }
+}

@@ -1,0 +1,125 @@
+package dev.piton.remote.pack;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.piton.api.Blobs;
+import dev.piton.api.GitObject;
+import dev.piton.api.Repository;
+import dev.piton.api.Walker;
+import dev.piton.api.Want;
+import dev.piton.model.BlobRef;
+import dev.piton.model.TreeValue;
+import dev.piton.model.git.GitId;
+import dev.piton.model.git.GitType;
+import dev.piton.remote.pack.ObjectSelection.TreePlan;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+
+/** Streams the objects of an {@link ObjectSelection}. Not thread-safe. */
+public final class PackSender {
+  private static final int BATCH_BLOB_COUNT = 2048;
+
+  private final GitObjects objects;
+  private final Repository repository;
+  private final ObjectSelection selection;
+  private final PackWriter writer;
+  private final List<Want> pendingBlobs = new ArrayList<>();
+
+  private PackSender(GitObjects objects, ObjectSelection selection, PackWriter writer) {
+    this.objects = objects;
+    this.repository = objects.getRepository();
+    this.selection = selection;
+    this.writer = writer;
+  }
+
+  /** After a failure the pack lacks its checksum, so no client accepts it. */
+  public static void sendPack(
+      GitObjects objects, ObjectSelection selection, boolean compresses, OutputStream output)
+      throws IOException {
+    try (PackWriter writer = new PackWriter(output, selection.getObjectCount(), compresses)) {
+      new PackSender(objects, selection, writer).writeObjects();
+      writer.finishPack();
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  private void writeObjects() throws IOException {
+    for (CommitNode commit : selection.getCommits().reversed()) {
+      writer.writeObject(GitType.COMMIT, commit.commit().content(), true);
+    }
+    List<TreePlan> plans = selection.getTreePlans();
+    for (int start = 0; start < plans.size(); start += ObjectSelection.BATCH_TREE_COUNT) {
+      writeTrees(
+          plans.subList(start, Math.min(plans.size(), start + ObjectSelection.BATCH_TREE_COUNT)));
+    }
+    for (GitObject object : selection.getLooseObjects()) {
+      if (object instanceof GitObject.Inline inline) {
+        writer.writeObject(inline.type(), inline.content(), true);
+      } else {
+        GitObject.Stored stored = (GitObject.Stored) object;
+        writeStored(stored.type(), stored.content());
+      }
+    }
+    writePendingBlobs();
+  }
+
+  private void writeTrees(List<TreePlan> plans) throws IOException {
+    Map<GitId, GitTree> trees =
+        objects.loadTrees(
+            plans.stream().filter(plan -> plan.kept() == null).map(TreePlan::tree).toList());
+    selection.recordProgress(0);
+    for (TreePlan plan : plans) {
+      GitTree tree =
+          plan.kept() != null ? plan.kept() : requireNonNull(trees.get(plan.tree().id()));
+      if (plan.isSent()) {
+        // A tree is mostly ids.
+        writer.writeObject(GitType.TREE, tree.formatContent(), false);
+      }
+      BitSet blobs = plan.blobs();
+      for (int index = blobs == null ? -1 : blobs.nextSetBit(0);
+          blobs != null && index >= 0;
+          index = blobs.nextSetBit(index + 1)) {
+        TreeValue value = requireNonNull(tree.entries().get(index).source()).value();
+        writeStored(GitType.BLOB, ((TreeValue.File) value).blob());
+      }
+    }
+  }
+
+  private void writeStored(GitType type, BlobRef content) throws IOException {
+    if (type == GitType.BLOB && content.manifest() == null) {
+      pendingBlobs.add(new Want.Single(content.id()));
+      if (pendingBlobs.size() == BATCH_BLOB_COUNT) {
+        writePendingBlobs();
+      }
+    } else {
+      writer.beginObject(type, content.sizeBytes(), true);
+      Blobs.copyRange(repository, content, 0, content.sizeBytes(), writer);
+      writer.endObject();
+    }
+  }
+
+  private void writePendingBlobs() {
+    if (pendingBlobs.isEmpty()) {
+      return;
+    }
+    Walker.fetchInOrder(
+        repository,
+        List.copyOf(pendingBlobs),
+        blob -> {
+          try {
+            // What zstd could not shrink, deflate cannot either.
+            boolean isCompressible = blob.encoded().length < blob.getSizeBytes();
+            writer.writeObject(GitType.BLOB, repository.decodeContent(blob), isCompressible);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
+    pendingBlobs.clear();
+  }
+}

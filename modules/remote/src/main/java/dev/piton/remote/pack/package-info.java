@@ -1,0 +1,2 @@
+/** Selects the objects of a fetch, and writes them as a pack. */
+package dev.piton.remote.pack;

@@ -1,0 +1,2 @@
+/** Serves a repository to Git clients. It knows Git's protocol, and no HTTP library. */
+package dev.piton.remote;

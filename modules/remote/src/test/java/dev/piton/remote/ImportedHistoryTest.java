@@ -1,0 +1,183 @@
+package dev.piton.remote;
+
+import static dev.piton.api.FileEdit.writeText;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.piton.git.Omission;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ImportedHistoryTest extends RemoteFixture {
+  private static final long START_SECONDS = 1_700_000_000;
+
+  @BeforeEach
+  void createSource() throws Exception {
+    runGit("init -q --bare -b main source");
+    runGit("-C source config uploadpack.allowAnySHA1InWant true");
+  }
+
+  /** Git's own server gets the same commands, on the same history of merges. */
+  @ParameterizedTest
+  @CsvSource({"2, 1", "2, 2", "2, 3", "0, 4", "0, 5"})
+  void anySequenceOfFetchesLeavesTheHistoryThatGitWould(int version, int seed) throws Exception {
+    protocolVersion = version;
+    Random random = new Random(seed);
+    List<String> tips = createMerges(random);
+    for (String clone : List.of("expected", "actual")) {
+      runGit("init -q --bare " + clone);
+    }
+    boolean isShallow = false;
+    for (int index = 0; index < tips.size(); index += 1 + random.nextInt(3)) {
+      runGit("-C source update-ref refs/heads/main " + tips.get(index));
+      importBranch("source");
+      String option =
+          switch (random.nextInt(6)) {
+            case 0, 1 -> " --depth=" + (1 + random.nextInt(5));
+            case 2 -> isShallow ? " --unshallow" : "";
+            default -> "";
+          };
+      String refspec =
+          random.nextInt(4) == 0 && !option.contains("unshallow")
+              ? " +" + tips.get(random.nextInt(index + 1)) + ":refs/heads/old"
+              : " +main:main";
+      runGit("-C expected fetch -q" + option + " file://" + directory.resolve("source") + refspec);
+      runGit("-C actual fetch -q" + option + " " + getUrl() + refspec);
+
+      assertThat(runGit("-C actual rev-list --all --objects"))
+          .as("after fetch%s%s", option, refspec)
+          .isEqualTo(runGit("-C expected rev-list --all --objects"));
+      isShallow = runGit("-C actual rev-parse --is-shallow-repository").equals("true");
+    }
+    runGit("-C actual fsck --strict");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0", "2"})
+  void deepensByCountAndByDate(int version) throws Exception {
+    protocolVersion = version;
+    runGit("-C source update-ref refs/heads/main " + createMerges(new Random(7)).getLast());
+    importBranch("source");
+    String source = "file://" + directory.resolve("source");
+
+    for (String command :
+        List.of(
+            "clone -q --bare --depth=2 URL NAME",
+            "-C NAME fetch -q --deepen=3 origin main",
+            "-C NAME fetch -q --shallow-since=" + (START_SECONDS + 40) + " origin main",
+            "-C NAME fetch -q --unshallow origin main")) {
+      runGit(command.replace("URL", source).replace("NAME", "expected"));
+      runGit(command.replace("URL", getUrl()).replace("NAME", "actual"));
+
+      assertThat(runGit("-C actual rev-list main"))
+          .as(command)
+          .isEqualTo(runGit("-C expected rev-list main"));
+    }
+    assertComplete("actual");
+  }
+
+  @Test
+  void existingCloneOnlyChangesItsUrl() throws Exception {
+    runGit("-C source update-ref refs/heads/main " + createMerges(new Random(1)).getLast());
+    addMalformedCommit();
+    runGit("clone -q source old");
+    importBranch("source");
+    repository.landFiles(writeText("landed", "1"));
+
+    runGit("-C old remote set-url origin " + getUrl());
+    runGit("-C old pull -q --ff-only");
+    runGit("clone -q " + getUrl() + " new");
+
+    assertThat(runGit("-C new rev-list --objects HEAD"))
+        .isEqualTo(runGit("-C old rev-list --objects HEAD"));
+    assertThat(runGit("-C new rev-parse HEAD^")).isEqualTo(runGit("-C source rev-parse main"));
+    assertThat(directory.resolve("new/landed")).exists();
+  }
+
+  @Test
+  void secondImportAddsWhatTheFirstCloneLackedAndChangesNoId() throws Exception {
+    List<String> tips = createMerges(new Random(2));
+    runGit("-C source update-ref refs/heads/main " + tips.getLast());
+    addMalformedCommit();
+    runGit("init -q --bare -b main partial");
+    String firstParents = runGit("-C source rev-list --first-parent main");
+    runGit(
+        "-C source pack-objects -q ../partial/objects/pack/pack",
+        (runGit("-C source rev-list --objects --no-walk --stdin", firstParents + "\n") + "\n")
+            .concat(runGit("-C source rev-list main") + "\n"));
+    Files.writeString(
+        directory.resolve("partial/refs/heads/main"),
+        firstParents.lines().findFirst().get() + "\n");
+
+    assertThat(importBranch("partial").omissions()).containsKey(Omission.ORIGINAL_COMMITS);
+    String landed = readGitId(repository.landFiles(writeText("landed", "1")).changeset());
+    runGit("clone -q --depth=1 " + getUrl() + " shallow");
+    assertThatThrownBy(() -> runGit("clone -q " + getUrl() + " full"))
+        .hasMessageContaining("`piton import` from a complete clone");
+
+    assertThat(importBranch("source").omissions()).doesNotContainKey(Omission.ORIGINAL_COMMITS);
+    runGit("clone -q " + getUrl() + " full");
+    assertThat(runGit("-C full rev-parse HEAD")).isEqualTo(landed);
+  }
+
+  @Test
+  void historyFromAShallowCloneIsShallow() throws Exception {
+    runGit("-C source update-ref refs/heads/main " + createMerges(new Random(3)).getLast());
+    runGit("clone -q --bare --depth=3 file://" + directory.resolve("source") + " shallow");
+    importBranch("shallow");
+
+    runGit("clone -q " + getUrl() + " a");
+
+    assertComplete("a");
+    assertThat(runGit("-C a rev-parse --is-shallow-repository")).isEqualTo("true");
+  }
+
+  /** Returns the commits of main, which merges three long-lived branches, and they each other. */
+  private List<String> createMerges(Random random) throws Exception {
+    StringBuilder stream = new StringBuilder();
+    int[] marks = {1, 1, 1, 1};
+    for (int mark = 1; mark <= 90; mark++) {
+      int branch = mark == 1 || random.nextBoolean() ? 0 : random.nextInt(marks.length);
+      int merged = marks[random.nextInt(marks.length)];
+      String content = "v" + random.nextInt(40);
+      stream
+          .append("commit refs/work/b%d\nmark :%d\n".formatted(branch, mark))
+          .append("committer C <c> %d +0000\ndata 0\n".formatted(START_SECONDS + mark))
+          .append(mark == 1 ? "" : "from :" + marks[branch] + "\n")
+          .append(merged != marks[branch] && random.nextBoolean() ? "merge :" + merged + "\n" : "")
+          .append(
+              "M 100644 inline d%d/f%d\ndata %d\n%s\n"
+                  .formatted(random.nextInt(3), random.nextInt(3), content.length(), content));
+      marks[branch] = mark;
+    }
+    runGit("-C source fast-import --quiet", stream.toString());
+    return new ArrayList<>(
+        runGit("-C source rev-list --first-parent --reverse refs/work/b0").lines().toList());
+  }
+
+  /** A signed commit in Latin-1, whose tree has a legacy mode and an empty directory. */
+  private void addMalformedCommit() throws Exception {
+    String hashObject = "-C source hash-object --literally -w --stdin -t ";
+    String tree =
+        "40000 empty\0"
+            + toRawId(runGit(hashObject + "tree", ""))
+            + "100664 legacy\0"
+            + toRawId(runGit(hashObject + "blob", "legacy"));
+    String commit =
+        "tree %s\nparent %s\nauthor A <a> 1 +0000\ncommitter A <a> 1 +0000\nencoding latin1\ngpgsig x\n y\n\ncaf\u00e9\n"
+            .formatted(runGit(hashObject + "tree", tree), runGit("-C source rev-parse main"));
+    runGit("-C source update-ref refs/heads/main " + runGit(hashObject + "commit", commit));
+  }
+
+  private static String toRawId(String hex) {
+    return new String(HexFormat.of().parseHex(hex), ISO_8859_1);
+  }
+}

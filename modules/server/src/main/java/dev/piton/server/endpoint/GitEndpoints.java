@@ -1,0 +1,102 @@
+package dev.piton.server.endpoint;
+
+import static dev.piton.server.admission.RequestClass.BULK;
+import static dev.piton.server.admission.RequestClass.LAND;
+import static dev.piton.server.admission.RequestClass.READ;
+
+import dev.piton.api.Repository;
+import dev.piton.api.RequestContext;
+import dev.piton.model.Limits;
+import dev.piton.model.PitonException;
+import dev.piton.remote.GitRemote;
+import dev.piton.remote.RemoteResponse;
+import dev.piton.remote.RemoteUrl;
+import dev.piton.server.http.Exchange;
+import dev.piton.server.http.GitRequests;
+import dev.piton.server.http.Route;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.ZipException;
+
+/** Git's smart HTTP protocol, at the URLs of {@link RemoteUrl}. */
+public final class GitEndpoints {
+  private static final String PROTOCOL_HEADER = "Git-Protocol";
+
+  private final GitRemote remote;
+
+  public GitEndpoints(Repository repository) {
+    this.remote = new GitRemote(repository);
+  }
+
+  public List<Route> getRoutes() {
+    return List.of(
+        Route.ofGet(GitRequests.INFO_REFS_PATH, READ, this::serveAdvertisement, "service"),
+        Route.ofPost(GitRequests.UPLOAD_PACK_PATH, BULK, this::serveUploadPack),
+        Route.ofPost(
+            GitRequests.RECEIVE_PACK_PATH,
+            LAND,
+            _ -> {
+              throw GitRemote.createPushError();
+            }));
+  }
+
+  private void serveAdvertisement(Exchange exchange) throws IOException {
+    exchange.setHeader("Cache-Control", "no-store");
+    remote.writeAdvertisement(
+        parseUrl(exchange),
+        exchange.getQuery().findText("service"),
+        exchange.findHeader(PROTOCOL_HEADER),
+        exchange.openResponse("application/x-git-upload-pack-advertisement"));
+  }
+
+  private void serveUploadPack(Exchange exchange) throws IOException {
+    RemoteUrl url = parseUrl(exchange);
+    exchange.setHeader("Cache-Control", "no-store");
+    // Otherwise nginx holds the keep-alives back.
+    exchange.setHeader("X-Accel-Buffering", "no");
+    RemoteResponse response =
+        new RemoteResponse(
+            exchange.openResponse("application/x-git-upload-pack-result"),
+            exchange.isSecure(),
+            exchange::reserveResponseMemory);
+    try (InputStream body = openBody(exchange)) {
+      remote.serveUploadPack(url, exchange.findHeader(PROTOCOL_HEADER), body, response);
+    } catch (ZipException | EOFException e) {
+      sendError(response, PitonException.invalidRequest("the body is not valid gzip"));
+    } catch (PitonException e) {
+      sendError(response, e);
+    }
+  }
+
+  private static void sendError(RemoteResponse response, PitonException error) throws IOException {
+    RequestContext.getCurrent().reportFailure(error);
+    response.sendError(error);
+  }
+
+  private static RemoteUrl parseUrl(Exchange exchange) {
+    return RemoteUrl.parse(GitRequests.removeOperation(exchange.getEncodedPath()));
+  }
+
+  /** The parser charges for what it keeps of the body. */
+  private static InputStream openBody(Exchange exchange) throws IOException {
+    String encoding = exchange.findHeader("Content-Encoding");
+    if (encoding == null || encoding.equalsIgnoreCase("identity")) {
+      return exchange.openDuplexBody();
+    }
+    if (!encoding.equalsIgnoreCase("gzip") && !encoding.equalsIgnoreCase("x-gzip")) {
+      throw PitonException.invalidRequest(
+          "Content-Encoding=" + PitonException.quoteValue(encoding) + " is not gzip");
+    }
+    return new GZIPInputStream(exchange.openDuplexBody(), 4096) {
+      @Override
+      public int read(byte[] bytes, int offset, int length) throws IOException {
+        Limits.checkLimit(
+            "inflated body size_bytes", inf.getBytesWritten(), Limits.MAX_REQUEST_BYTES);
+        return super.read(bytes, offset, length);
+      }
+    };
+  }
+}

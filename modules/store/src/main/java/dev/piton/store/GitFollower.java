@@ -1,0 +1,165 @@
+package dev.piton.store;
+
+import dev.piton.api.ClusterVersion;
+import dev.piton.api.Deadline;
+import dev.piton.api.Repository;
+import dev.piton.api.git.CommitDerivation;
+import dev.piton.api.git.GitRecords;
+import dev.piton.model.PitonException;
+import dev.piton.store.replication.AppliedTips;
+import dev.piton.store.replication.LogClient;
+import dev.piton.store.storage.GitTable;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Derives the Git ids of every applied changeset and draft, in order, on one thread. No write waits
+ * for it. It skips nothing, since each id depends on its parent's. Thread-safe.
+ */
+final class GitFollower implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(GitFollower.class);
+  private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
+
+  /** Only a land wakes the thread. A request for a draft derives that itself. */
+  private static final Duration DRAFT_POLL_INTERVAL = Duration.ofMillis(100);
+
+  /** How long a backlog of main or of drafts runs before the other gets its turn. */
+  private static final Duration MAIN_TURN = Duration.ofMillis(500);
+
+  private static final Duration DRAFT_TURN = Duration.ofMillis(5);
+  private static final Duration FLUSH_INTERVAL = Duration.ofMillis(5);
+
+  private final GitTable table;
+  private final AppliedTips tips;
+  private final LogClient logClient;
+  private final Repository repository;
+  private final Thread thread =
+      Thread.ofPlatform().name("piton-git").daemon().unstarted(this::runLoop);
+  private final ExecutorService hashThreads =
+      Executors.newFixedThreadPool(
+          Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8),
+          Thread.ofPlatform().name("piton-git-hash-", 0).daemon().factory());
+
+  private volatile CompletableFuture<Void> nextProgress = new CompletableFuture<>();
+  private volatile long derivedSequence;
+  private Deadline draftRetryTime = Deadline.after(Duration.ZERO);
+
+  GitFollower(GitTable table, AppliedTips tips, LogClient logClient, Repository repository) {
+    this.table = table;
+    this.tips = tips;
+    this.logClient = logClient;
+    this.repository = repository;
+    thread.start();
+  }
+
+  /** Returns the watermark of main as the thread last saw it. It never blocks. */
+  long getDerivedSequence() {
+    return derivedSequence;
+  }
+
+  /** Returns whether {@code isDerived} became true in time. */
+  boolean awaitProgress(BooleanSupplier isDerived, Deadline deadline) {
+    while (true) {
+      CompletableFuture<Void> progress = nextProgress;
+      if (isDerived.getAsBoolean()) {
+        return true;
+      }
+      if (!deadline.awaitCompletion(progress)) {
+        return false;
+      }
+    }
+  }
+
+  private void runLoop() {
+    while (!thread.isInterrupted()) {
+      try {
+        if (logClient.getClusterVersion() < ClusterVersion.V7) {
+          LockSupport.parkNanos(DRAFT_POLL_INTERVAL.toNanos());
+          continue;
+        }
+        deriveMain();
+        if (!deriveDrafts()) {
+          tips.awaitTip(derivedSequence, Deadline.after(DRAFT_POLL_INTERVAL));
+        }
+      } catch (RuntimeException e) {
+        logFailure("main after sequence=" + derivedSequence, e);
+        LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
+      }
+    }
+  }
+
+  /** A snapshot or an anchor changes the watermark, so each turn reads it again. */
+  private void deriveMain() {
+    GitRecords records = table.openRecords();
+    CommitDerivation derivation = new CommitDerivation(repository, records);
+    Deadline turnEnd = Deadline.after(MAIN_TURN);
+    Deadline flushTime = Deadline.after(FLUSH_INTERVAL);
+    while (records.readMainWatermark() < tips.getTip().sequence() && !turnEnd.isExpired()) {
+      derivation.deriveNextSequence(hashThreads);
+      if (flushTime.isExpired()) {
+        publishProgress(records);
+        flushTime = Deadline.after(FLUSH_INTERVAL);
+      }
+    }
+    publishProgress(records);
+  }
+
+  /** Returns whether a backlog remains. A failure does not delay main. */
+  private boolean deriveDrafts() {
+    if (!draftRetryTime.isExpired()) {
+      return false;
+    }
+    GitRecords records = table.openRecords();
+    Deadline turnEnd = Deadline.after(DRAFT_TURN);
+    try {
+      while (!turnEnd.isExpired()) {
+        GitTable.StoredDraft draft = table.findDraftAfter(records.readDraftWatermark());
+        if (draft == null
+            || new CommitDerivation(repository, records).deriveDraft(draft.id()) > 0) {
+          break;
+        }
+        records.setDraftWatermark(draft.index());
+      }
+      publishProgress(records);
+      return turnEnd.isExpired();
+    } catch (RuntimeException e) {
+      logFailure("the drafts", e);
+      draftRetryTime = Deadline.after(RETRY_INTERVAL);
+      return false;
+    }
+  }
+
+  private void publishProgress(GitRecords records) {
+    records.flush();
+    derivedSequence = records.readMainWatermark();
+    CompletableFuture<Void> progress = nextProgress;
+    nextProgress = new CompletableFuture<>();
+    progress.complete(null);
+  }
+
+  private void logFailure(String subject, RuntimeException failure) {
+    if (thread.isInterrupted()
+        || (failure instanceof PitonException error && error.getCode().isTransient())) {
+      LOGGER.debug("the Git ids of {} are postponed", subject, failure);
+    } else {
+      LOGGER.error("cannot derive the Git ids of {}", subject, failure);
+    }
+  }
+
+  @Override
+  public void close() {
+    thread.interrupt();
+    hashThreads.shutdown();
+    try {
+      thread.join(RETRY_INTERVAL);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}
