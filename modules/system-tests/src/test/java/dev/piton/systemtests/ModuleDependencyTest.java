@@ -38,6 +38,7 @@ class ModuleDependencyTest {
     "api, model",
     "query, model api",
     "client, model api",
+"pack, io model",
     "consensus, io",
     "config, io model",
     "security, io model api config",
@@ -91,6 +92,19 @@ class ModuleDependencyTest {
         .should()
         .dependOnClassesThat(
             resideInAPackage("dev.piton..").and(not(resideInAPackage(getPackage("sim")))))
+        .check(CLASSES);
+  }
+
+  /** Query code changes freely, and replicas of two releases must apply an entry alike. */
+  @Test
+  void replicatedStateUsesNoQueryCode() {
+    noClasses()
+        .that(resideInAnyPackage(getPackages("store.entry store.replication store.storage")))
+        .and()
+        .haveNameNotMatching(".*[.](BlameTable|DraftSearch)([$].*)?")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage(getPackage("query"))
         .check(CLASSES);
   }
 

@@ -1,5 +1,6 @@
 package dev.piton.store.storage;
 
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -36,6 +37,7 @@ public final class ObjectTable implements TreeSource {
   private static final int TREE_MEMBER_HEAP_BYTES = 256;
 
   private final Database database;
+private final ObjectStore store;
   private final Cache<TreeId, Tree> parsedTrees =
       Caffeine.newBuilder()
           .maximumWeight(TREE_CACHE_BYTES)
@@ -44,6 +46,7 @@ public final class ObjectTable implements TreeSource {
 
   ObjectTable(Database database) {
     this.database = database;
+this.store = new LooseObjects(database);
   }
 
   static int estimateHeapBytes(Tree tree) {
@@ -134,7 +137,7 @@ public final class ObjectTable implements TreeSource {
 
   /** Adds an object that a changeset of the same write refers to. */
   public void addObject(WriteBuffer buffer, StoredObject object) {
-    buffer.addRecord(Column.OBJECTS, object.id().toKey(), object.encoded());
+    store.addObject(buffer, object);
     if (object.id() instanceof ManifestId) {
       // A large blob has no object of its own, so only this record maps its id to its manifest.
       UploadTable.addRecords(buffer, object, 0);
@@ -143,11 +146,24 @@ public final class ObjectTable implements TreeSource {
 
   /** Adds an object that nothing may refer to yet, with the time from which it must be kept. */
   public void addUpload(WriteBuffer buffer, StoredObject object, long timeMillis) {
-    buffer.addRecord(Column.OBJECTS, object.id().toKey(), object.encoded());
+    store.addObject(buffer, object);
     // A staged tree has no upload record, and so stays like a derived one.
     if (!(object.id() instanceof TreeId)) {
       UploadTable.addRecords(buffer, object, timeMillis);
     }
+  }
+
+  boolean hasObject(ObjectId id) {
+    return store.findEncoded(id) != null;
+  }
+
+  /** Streams the keys and the unverified stored forms in {@code range}, in key order. */
+  Stream<RecordStreams.KeyValue> streamObjects(RecordStreams.KeyRange range) {
+    return store.streamObjects(range);
+  }
+
+  void deleteObject(WriteBuffer buffer, ObjectId id) {
+    store.deleteObject(buffer, id);
   }
 
   void cacheTree(TreeId id, Tree tree) {
@@ -160,7 +176,7 @@ public final class ObjectTable implements TreeSource {
   }
 
   private <T> T readVerified(ObjectId id, Function<StoredObject, T> verifyingParser) {
-    byte[] encoded = database.readValue(Column.OBJECTS, id.toKey());
+    byte[] encoded = store.findEncoded(id);
     if (encoded == null) {
       throw PitonException.notFound(id.describe() + " does not exist");
     }

@@ -166,7 +166,7 @@ public final class StateComparison {
               .filter(Objects::nonNull)
               .map(StateComparison::toDraft)
           : ids.stream()
-              .filter(id -> database.readValue(Column.OBJECTS, id.toKey()) != null)
+              .filter(new ObjectTable(database)::hasObject)
               .map(id -> new Draft(id, false));
     }
 

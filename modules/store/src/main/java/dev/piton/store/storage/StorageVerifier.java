@@ -1,5 +1,7 @@
 package dev.piton.store.storage;
 
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import static dev.piton.store.storage.Findings.requireEqual;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -194,7 +196,7 @@ public final class StorageVerifier {
               NO_BYTES,
               bounds.get(index),
               index + 1 < bounds.size() ? bounds.get(index + 1) : null);
-      tasks.add(() -> joinRecords(Column.OBJECTS, Column.REFERENCES, range, this::verifyObject));
+      tasks.add(() -> verifyObjects(range));
     }
     return tasks;
   }
@@ -436,9 +438,7 @@ public final class StorageVerifier {
   }
 
   private void compareIndex(Column column, byte[] prefix) {
-    joinRecords(
-        column,
-        column,
+    joinRecords(column, () -> RecordStreams.streamRecords(actual.getDatabase(), column, prefix), column,
         KeyRange.ofPrefix(prefix),
         (key, actualValue, expectedValue) -> {
           if (!hasWholeEntries
@@ -460,13 +460,16 @@ public final class StorageVerifier {
             && ByteBuffer.wrap(value).getLong() > tipSequence;
   }
 
-  private void joinRecords(
-      Column actualColumn, Column expectedColumn, KeyRange range, RecordStreams.Joiner check) {
+  private void verifyObjects(KeyRange range) {
+    joinRecords(Column.OBJECTS, () -> objects.streamObjects(range), Column.REFERENCES, range, this::verifyObject);
+  }
+
+  private void joinRecords(Column actualColumn, Supplier<Stream<KeyValue>> actualRecords, Column expectedColumn, KeyRange range, RecordStreams.Joiner check) {
     findings.runCheck(
         () -> describeColumn(actualColumn),
         () ->
             RecordStreams.joinRecords(
-                RecordStreams.streamRecords(actual.getDatabase(), actualColumn, range),
+                actualRecords.get(),
                 RecordStreams.streamRecords(expected.getDatabase(), expectedColumn, range),
                 (key, actualValue, expectedValue) ->
                     checkRecord(

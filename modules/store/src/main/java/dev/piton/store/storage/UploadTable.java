@@ -97,7 +97,7 @@ public final class UploadTable {
     BlobRef blob = requireNonNull(findUpload(id), id::describe).blob();
     ManifestId manifestId = blob == null ? null : blob.manifest();
     buffer.deleteRecord(Column.LOOKUPS, Keys.encodeUpload(id));
-    buffer.deleteRecord(Column.OBJECTS, (manifestId == null ? id : manifestId).toKey());
+    objects.deleteObject(buffer, manifestId == null ? id : manifestId);
     if (manifestId != null) {
       for (BlobId chunk : Manifest.decode(objects.readObject(manifestId)).chunks()) {
         buffer.deleteRecord(Column.LOOKUPS, Keys.encodeChunkLink(chunk, manifestId));

@@ -28,11 +28,13 @@ public final class WriteRetention implements AutoCloseable {
 
   private final Path directory;
   private final Database snapshot;
+private final ObjectTable snapshotObjects;
 
   /** Compares with {@code snapshotDirectory}, and saves files in {@code directory}. */
   public WriteRetention(Path directory, Path snapshotDirectory) throws IOException {
     this.directory = directory;
     this.snapshot = Database.openReadOnly(snapshotDirectory, _ -> {});
+this.snapshotObjects = new ObjectTable(snapshot);
   }
 
   /** Returns where the store with {@code databaseDirectory} keeps the files. */
@@ -44,7 +46,7 @@ public final class WriteRetention implements AutoCloseable {
   public static void retainUploads(Storage storage, Path snapshotDirectory, boolean includesExpired)
       throws IOException {
     try (var retention = new WriteRetention(storage.getRetainedDirectory(), snapshotDirectory)) {
-      UploadTable copy = new UploadTable(retention.snapshot, new ObjectTable(retention.snapshot));
+      UploadTable copy = new UploadTable(retention.snapshot, retention.snapshotObjects);
       long cutoffMillis = includesExpired ? 0 : retention.readCutoffMillis();
       Iterator<Upload> uploads =
           storage
@@ -91,7 +93,7 @@ public final class WriteRetention implements AutoCloseable {
   }
 
   public boolean hasObject(ObjectId id) {
-    return snapshot.readValue(Column.OBJECTS, id.toKey()) != null;
+    return snapshotObjects.hasObject(id);
   }
 
   public boolean hasListedDraft(ChangesetId id) {
