@@ -13,6 +13,8 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 - [Verifying a store](store-verification.md)
 - [Backup, restore and membership commands](backup.md)
 - [Verifying a backup before it replaces another](backup-verification.md)
+- [One cluster version in place of release gates](cluster-version.md)
+- [Services, and messages that gain fields](services.md)
 - [Upgrading a running 0.1.0 cluster](rolling-upgrade.md)
 - [Repository size](repository-size.md)
 

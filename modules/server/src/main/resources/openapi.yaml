@@ -1048,6 +1048,7 @@ components:
               type: string
               enum: [invalid_request, unauthenticated, forbidden, not_found, conflict, too_large, overloaded, unavailable]
             message: {type: string}
+            reason: {type: string, description: 'A cause on which a client can act: shutting_down or stale_version. More may follow.'}
             landed:
               type: string
               description: On every error of a land. After unknown, send the request again with the same key.

@@ -29,9 +29,11 @@ import tools.jackson.databind.node.MissingNode;
 /**
  * The observed state of a local cluster or a deployment.
  *
+ * @param clusterVersion the highest that a store reports; null if none does, as under 0.6.0
  * @param problems one line for each thing that an operator should act on; empty if healthy
  */
-public record ClusterStatus(List<NodeStatus> nodes, List<String> problems) {
+public record ClusterStatus(
+    List<NodeStatus> nodes, @Nullable Integer clusterVersion, List<String> problems) {
   private static final Duration EXPIRY_WARNING = Duration.ofDays(30);
 
   /**
@@ -40,6 +42,7 @@ public record ClusterStatus(List<NodeStatus> nodes, List<String> problems) {
    * @param state {@code ready}, {@code not-ready}, {@code unresponsive}, {@code unknown}, {@code
    *     paused} or {@code stopped}
    * @param sequence the newest that the node knows; null if it did not respond
+   * @param release null if it did not respond, or runs 0.6.0
    */
   public record NodeStatus(
       String name,
@@ -50,6 +53,7 @@ public record ClusterStatus(List<NodeStatus> nodes, List<String> problems) {
       String url,
       boolean leader,
       @Nullable Long sequence,
+      @Nullable String release,
       List<String> problems) {}
 
   /** Reads the state of the local cluster or the deployment in {@code directory}. */
@@ -91,7 +95,8 @@ public record ClusterStatus(List<NodeStatus> nodes, List<String> problems) {
     compareHistories(observations);
     List<NodeStatus> nodes = observations.stream().map(Observation::toStatus).toList();
     if (nodes.stream().allMatch(node -> node.state().equals("stopped"))) {
-      return new ClusterStatus(nodes, List.of("every node is stopped; run `piton cluster up`"));
+      return new ClusterStatus(
+          nodes, null, List.of("every node is stopped; run `piton cluster up`"));
     }
     List<String> problems =
         listStoreProblems(
@@ -105,10 +110,18 @@ public record ClusterStatus(List<NodeStatus> nodes, List<String> problems) {
     for (NodeStatus node : nodes) {
       node.problems().forEach(problem -> problems.add(node.name() + ": " + problem));
     }
-    return new ClusterStatus(nodes, problems);
+    Integer clusterVersion =
+        observations.stream()
+            .flatMap(node -> Stream.ofNullable(node.status))
+            .map(status -> status.path("cluster_version"))
+            .filter(JsonNode::isInt)
+            .map(JsonNode::asInt)
+            .max(Integer::compare)
+            .orElse(null);
+    return new ClusterStatus(nodes, clusterVersion, problems);
   }
 
-  /** A node of an earlier release has no {@code history}, and an empty node has null. */
+  /** The {@code history} of an empty node is null. */
   private static void compareHistories(List<Observation> observations) {
     JsonNode expected =
         observations.stream()
@@ -262,9 +275,8 @@ public record ClusterStatus(List<NodeStatus> nodes, List<String> problems) {
       }
     }
 
-    /** A node of an earlier release reports no keys. */
     void compareTokenKeys(List<String> expectedIds) {
-      if (status == null || !status.has("token_key_ids")) {
+      if (status == null) {
         return;
       }
       List<String> actualIds =
@@ -306,6 +318,7 @@ public record ClusterStatus(List<NodeStatus> nodes, List<String> problems) {
           entry.url().toString(),
           isLeader,
           sequence,
+          status == null ? null : status.path("release").stringValue(null),
           problems);
     }
   }

@@ -38,8 +38,8 @@ final class MembershipProblems {
               .valueStream()
               .map(JsonNode::asString)
               .collect(Collectors.toCollection(TreeSet::new));
-      // A store of a release before 0.3.0 does not report them.
-      if (!configuredNames.isEmpty() && !configuredNames.equals(Set.copyOf(storeNames))) {
+
+      if (!configuredNames.equals(Set.copyOf(storeNames))) {
         problems.add(
             "%s: runs with raft.stores=%s, but the topology has %s; copy its directory"
                 .formatted(status.path("name").asString(), configuredNames, storeNames));

@@ -6,14 +6,25 @@ import org.jspecify.annotations.Nullable;
 public class PitonException extends RuntimeException {
   private static final long serialVersionUID = 1;
   private final ErrorCode code;
+  private final @Nullable ErrorReason reason;
 
   public PitonException(ErrorCode code, String message) {
     this(code, message, null);
   }
 
   public PitonException(ErrorCode code, String message, @Nullable Throwable cause) {
+    this(code, null, message, cause);
+  }
+
+  public PitonException(
+      ErrorCode code, @Nullable ErrorReason reason, String message, @Nullable Throwable cause) {
     super(message, cause);
     this.code = code;
+    this.reason = reason;
+  }
+
+  public @Nullable ErrorReason getReason() {
+    return reason;
   }
 
   public ErrorCode getCode() {

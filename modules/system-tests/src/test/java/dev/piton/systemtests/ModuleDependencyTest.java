@@ -38,7 +38,6 @@ class ModuleDependencyTest {
     "api, model",
     "query, model api",
     "client, model api",
-"pack, io model",
     "consensus, io",
     "config, io model",
     "security, io model api config",

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piton.api.Caller;
 import dev.piton.api.FileEdit;
-import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.api.Scope;
 import dev.piton.api.Tip;
@@ -359,18 +358,6 @@ class PendingLandTest extends WorkspaceFixture {
 
     land(createRequest("token", "b"));
     assertThat(readMainFiles()).containsEntry("a", "file:2").containsEntry("b", "file:2");
-  }
-
-  @Test
-  void guardedLandFindsItsResultUnderTheKeyWithoutGuards() {
-    ChangesetId draft = runCommand(workspace -> Drafts.commitChanges(workspace, createCommit("m")));
-    Caller caller = InMemoryRepository.ADMIN;
-    repository.land(caller, new LandRequest.OfDraft("draft-" + draft, draft, toPaths("b")));
-
-    assertThat(WorkspaceLander.findLegacyReplay(repository, caller, draft, toPaths("b")))
-        .isEqualTo(createReplay());
-    assertThat(WorkspaceLander.findLegacyReplay(repository, caller, draft, toPaths(".gitignore")))
-        .isNull();
   }
 
   private boolean hasPendingLand() {

@@ -29,7 +29,8 @@ final class ClusterStatusCommand implements Subcommand {
       output.printJson(status);
       return;
     }
-    TextTable table = new TextTable("NODE", "ROLE", "REGION", "STATE", "SEQUENCE", "PID", "URL");
+    TextTable table =
+        new TextTable("NODE", "ROLE", "REGION", "STATE", "SEQUENCE", "RELEASE", "PID", "URL");
     for (NodeStatus node : status.nodes()) {
       table.addRow(
           node.name(),
@@ -37,10 +38,14 @@ final class ClusterStatusCommand implements Subcommand {
           node.region(),
           node.state(),
           node.sequence(),
+          node.release(),
           node.pid(),
           node.url());
     }
     table.printTo(output);
+    if (status.clusterVersion() != null) {
+      output.printLine("\nCluster version: " + status.clusterVersion());
+    }
     output.printLine(status.problems().isEmpty() ? "\nNo problems." : "\nProblems:");
     status.problems().forEach(line -> output.printLine("  " + TerminalText.escapeLine(line)));
   }

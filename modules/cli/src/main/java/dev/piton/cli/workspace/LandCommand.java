@@ -167,15 +167,6 @@ public final class LandCommand implements Subcommand {
             invocation.getCaller(), WorkspaceLander.replaceKey(request, idempotency.findKey()));
     LandResult.Landed earlier =
         result instanceof LandResult.Conflict ? EarlierLands.findLand(repository, request) : null;
-    LandResult replay =
-        earlier == null
-            ? null
-            : WorkspaceLander.findLegacyReplay(
-                repository, invocation.getCaller(), id, options.getRequireUnchanged());
-    if (replay != null) {
-      printResult(invocation, replay, id);
-      return;
-    }
     try {
       printResult(invocation, result, id);
     } catch (CommandException e) {

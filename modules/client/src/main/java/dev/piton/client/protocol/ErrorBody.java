@@ -6,6 +6,7 @@ import dev.piton.api.SettledLandException;
 import dev.piton.api.query.ConflictException;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
+import dev.piton.model.ErrorReason;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import java.util.List;
@@ -17,12 +18,9 @@ import tools.jackson.core.JacksonException;
 
 /** The JSON body of every error, and its mapping to and from exceptions. */
 public record ErrorBody(Detail error) {
-  /**
-   * The message with which a draining node of any release rejects a request that it has not begun.
-   */
-  public static final String SHUTDOWN_MESSAGE = "the node is shutting down";
 
   /**
+   * @param reason the name of an {@link ErrorReason}
    * @param landed on an error of a land: "no" or "unknown"
    * @param settled true if no other attempt of the land can succeed either
    */
@@ -30,6 +28,7 @@ public record ErrorBody(Detail error) {
   public record Detail(
       String code,
       String message,
+      @Nullable String reason,
       @Nullable String landed,
       @Nullable List<RepositoryPath> paths,
       @Nullable List<ConflictException.Conflict> conflicts,
@@ -43,6 +42,7 @@ public record ErrorBody(Detail error) {
         new Detail(
             error.getCode().getWireName(),
             String.valueOf(error.getMessage()),
+            error.getReason() == null ? null : error.getReason().getWireName(),
             landed,
             conflict == null ? null : conflict.getPaths(),
             conflict == null ? null : conflict.getConflicts(),
@@ -108,7 +108,8 @@ public record ErrorBody(Detail error) {
         .map(code ->
             Objects.equals(detail.settled(), true)
                 ? new SettledLandException(code, detail.message())
-                : new PitonException(code, detail.message()))
+                : new PitonException(
+                    code, ErrorReason.tryParse(detail.reason()), detail.message(), null))
         .orElse(null);
   }
 }

@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.piton.api.LandRejections;
-import dev.piton.client.protocol.ErrorBody;
 import dev.piton.client.routing.RoutingPolicy.Retry;
 import dev.piton.client.transport.Call;
 import dev.piton.model.ErrorCode;
+import dev.piton.model.ErrorReason;
 import dev.piton.model.PitonException;
 import java.io.IOException;
 import java.time.Duration;
@@ -198,7 +198,7 @@ final class AttemptPlanner<E> {
     endAttempt(endpoint);
     selector.recordResponse(endpoint);
     hasUnavailableResponse |= rejection.getCode() == ErrorCode.UNAVAILABLE;
-    if (ErrorBody.SHUTDOWN_MESSAGE.equals(rejection.getMessage())) {
+    if (rejection.getReason() == ErrorReason.SHUTTING_DOWN) {
       // The node is about to refuse connections, so this is a failover and needs no budget.
       selector.recordFailure(endpoint);
       lastError = requireNonNullElse(lastError, rejection);

@@ -10,6 +10,7 @@ import dev.piton.client.routing.EndpointHealth.Status;
 import dev.piton.client.transport.Call;
 import dev.piton.client.transport.ProbeResult;
 import dev.piton.model.ErrorCode;
+import dev.piton.model.ErrorReason;
 import dev.piton.model.PitonException;
 import java.io.IOException;
 import java.time.Duration;
@@ -174,7 +175,9 @@ class AttemptPlannerTest {
     calls.forEach(call -> assertThat(call.pollAttempt()).isEqualTo("a"));
 
     for (AttemptPlanner<String> call : calls) {
-      call.recordRejection("a", PitonException.unavailable("the node is shutting down"));
+      call.recordRejection(
+          "a",
+          new PitonException(ErrorCode.UNAVAILABLE, ErrorReason.SHUTTING_DOWN, "draining", null));
       assertThat(call.pollAttempt()).isEqualTo("b");
       assertThat(call.hasAttemptWithoutResponse()).isFalse();
     }

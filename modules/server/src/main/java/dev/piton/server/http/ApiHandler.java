@@ -10,6 +10,7 @@ import dev.piton.client.protocol.ErrorBody;
 import dev.piton.client.protocol.FetchProtocol;
 import dev.piton.client.protocol.Headers;
 import dev.piton.model.ErrorCode;
+import dev.piton.model.ErrorReason;
 import dev.piton.model.Limits;
 import dev.piton.model.PitonException;
 import dev.piton.server.admission.AdmissionController;
@@ -251,7 +252,9 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
         // Counted before the check, so that a drain sees every request that passes it.
         unfinishedCount.addAndGet(delaysDrain ? 1 : 0);
         if (isDraining) {
-          throw PitonException.unavailable(ErrorBody.SHUTDOWN_MESSAGE);
+          // The launcher, which parses no JSON, and clients of 0.6.0 compare this message.
+          throw new PitonException(
+              ErrorCode.UNAVAILABLE, ErrorReason.SHUTTING_DOWN, "the node is shutting down", null);
         }
       } catch (PitonException e) {
         reject(e);

@@ -103,6 +103,7 @@ final class ErrorResponses {
           new ErrorBody.Detail(
               land.getCode().getWireName(),
               String.valueOf(land.getMessage()),
+              null,
               landed,
               paths,
               null,

@@ -2,6 +2,7 @@ package dev.piton.server.store;
 
 import dev.piton.api.Caller;
 import dev.piton.client.PitonClient;
+import dev.piton.model.ErrorReason;
 import dev.piton.model.PitonException;
 import java.util.List;
 import java.util.Locale;
@@ -10,11 +11,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The stores that vote, as the leader knows them: the response of every {@link Operation}.
  *
- * @param version changes with each operation and each term; null from a release before 0.3.0
+ * @param version changes with each operation and each term
  */
-public record Membership(String leader, List<String> voters, @Nullable String version) {
-  static final String STALE_VERSION_MESSAGE =
-      "another operation or an election has followed expected_version";
+public record Membership(String leader, List<String> voters, String version) {
   private static final int MAX_ATTEMPT_COUNT = 3;
 
   public Membership {
@@ -43,8 +42,7 @@ public record Membership(String leader, List<String> voters, @Nullable String ve
         try {
           return forwardRequest(client, caller, new Request(storeName, null));
         } catch (PitonException e) {
-          if (attemptCount == MAX_ATTEMPT_COUNT
-              || !String.valueOf(e.getMessage()).contains(STALE_VERSION_MESSAGE)) {
+          if (attemptCount == MAX_ATTEMPT_COUNT || e.getReason() != ErrorReason.STALE_VERSION) {
             throw e;
           }
         }

@@ -11,6 +11,7 @@ import dev.piton.consensus.LogStatus;
 import dev.piton.consensus.ReplicatedLog;
 import dev.piton.consensus.Voter;
 import dev.piton.model.ErrorCode;
+import dev.piton.model.ErrorReason;
 import dev.piton.model.PitonException;
 import dev.piton.server.admission.RequestClass;
 import dev.piton.server.endpoint.NodeStatus;
@@ -114,7 +115,12 @@ public final class MembershipEndpoints {
 
   private void requireCurrentVersion(Membership.Request request) {
     if (!hasCurrentVersion(request)) {
-      throw PitonException.invalidRequest(Membership.STALE_VERSION_MESSAGE);
+      // Clients of 0.6.0 compare this message.
+      throw new PitonException(
+          ErrorCode.INVALID_REQUEST,
+          ErrorReason.STALE_VERSION,
+          "another operation or an election has followed expected_version",
+          null);
     }
   }
 

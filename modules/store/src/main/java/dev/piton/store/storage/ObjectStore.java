@@ -1,7 +1,8 @@
 package dev.piton.store.storage;
-import java.util.stream.Stream;
-import dev.piton.model.StoredObject;
+
 import dev.piton.model.ObjectId;
+import dev.piton.model.StoredObject;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

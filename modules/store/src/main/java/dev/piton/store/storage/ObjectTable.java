@@ -1,6 +1,5 @@
 package dev.piton.store.storage;
 
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -27,6 +26,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * The objects of this replica, verified on every read. NOT_FOUND here only means that the replica
@@ -37,7 +37,7 @@ public final class ObjectTable implements TreeSource {
   private static final int TREE_MEMBER_HEAP_BYTES = 256;
 
   private final Database database;
-private final ObjectStore store;
+  private final ObjectStore store;
   private final Cache<TreeId, Tree> parsedTrees =
       Caffeine.newBuilder()
           .maximumWeight(TREE_CACHE_BYTES)
@@ -46,7 +46,7 @@ private final ObjectStore store;
 
   ObjectTable(Database database) {
     this.database = database;
-this.store = new LooseObjects(database);
+    this.store = new LooseObjects(database);
   }
 
   static int estimateHeapBytes(Tree tree) {

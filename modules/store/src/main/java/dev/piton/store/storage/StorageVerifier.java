@@ -1,7 +1,5 @@
 package dev.piton.store.storage;
 
-import java.util.function.Supplier;
-import java.util.stream.Stream;
 import static dev.piton.store.storage.Findings.requireEqual;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -47,9 +45,11 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -438,7 +438,10 @@ public final class StorageVerifier {
   }
 
   private void compareIndex(Column column, byte[] prefix) {
-    joinRecords(column, () -> RecordStreams.streamRecords(actual.getDatabase(), column, prefix), column,
+    joinRecords(
+        column,
+        () -> RecordStreams.streamRecords(actual.getDatabase(), column, prefix),
+        column,
         KeyRange.ofPrefix(prefix),
         (key, actualValue, expectedValue) -> {
           if (!hasWholeEntries
@@ -461,10 +464,20 @@ public final class StorageVerifier {
   }
 
   private void verifyObjects(KeyRange range) {
-    joinRecords(Column.OBJECTS, () -> objects.streamObjects(range), Column.REFERENCES, range, this::verifyObject);
+    joinRecords(
+        Column.OBJECTS,
+        () -> objects.streamObjects(range),
+        Column.REFERENCES,
+        range,
+        this::verifyObject);
   }
 
-  private void joinRecords(Column actualColumn, Supplier<Stream<KeyValue>> actualRecords, Column expectedColumn, KeyRange range, RecordStreams.Joiner check) {
+  private void joinRecords(
+      Column actualColumn,
+      Supplier<Stream<KeyValue>> actualRecords,
+      Column expectedColumn,
+      KeyRange range,
+      RecordStreams.Joiner check) {
     findings.runCheck(
         () -> describeColumn(actualColumn),
         () ->

@@ -28,13 +28,13 @@ public final class WriteRetention implements AutoCloseable {
 
   private final Path directory;
   private final Database snapshot;
-private final ObjectTable snapshotObjects;
+  private final ObjectTable snapshotObjects;
 
   /** Compares with {@code snapshotDirectory}, and saves files in {@code directory}. */
   public WriteRetention(Path directory, Path snapshotDirectory) throws IOException {
     this.directory = directory;
     this.snapshot = Database.openReadOnly(snapshotDirectory, _ -> {});
-this.snapshotObjects = new ObjectTable(snapshot);
+    this.snapshotObjects = new ObjectTable(snapshot);
   }
 
   /** Returns where the store with {@code databaseDirectory} keeps the files. */

@@ -2,6 +2,7 @@ package dev.piton.systemtests.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piton.client.protocol.Json;
 import dev.piton.io.FileOperations;
 import dev.piton.systemtests.harness.Distribution;
 import dev.piton.systemtests.harness.HttpApi;
@@ -64,7 +65,18 @@ class RollingUpgradeTest {
     refillStore(stores.get(1), previousExecutable, load);
     transferLeadership(stores.get(2), load);
     refillStore(stores.get(1), currentExecutable, load);
+    assertThat(readStatus().path("cluster_version").asInt()).isEqualTo(6);
     upgradeNode(stores.get(2), load);
+    Polling.waitUntil("cluster_version=7", () -> readStatus().path("cluster_version").asInt() == 7);
+    assertThat(readStatus().at("/nodes/0/release").asString()).isEqualTo("0.7.0");
+  }
+
+  private JsonNode readStatus() {
+    return Json.MAPPER.readTree(
+        cluster
+            .createCommand("cluster", "status", cluster.getDirectory(), "--json")
+            .run()
+            .getStdout());
   }
 
   private void transferLeadership(TestNode store, UpgradeLoad load) {

@@ -1,7 +1,6 @@
 package dev.piton.workspace.commit;
 
 import dev.piton.api.Blobs;
-import dev.piton.api.Caller;
 import dev.piton.api.Change;
 import dev.piton.api.FileEdit;
 import dev.piton.api.LandRejections;
@@ -179,28 +178,6 @@ public final class WorkspaceLander {
               key, land.draft(), land.requireUnchanged(), land.requireOpen(), land.squashMessage());
       default -> request;
     };
-  }
-
-  /**
-   * Returns the result of the same command of release 0.2.0, whose key omitted the required paths,
-   * or null. {@code draft} has landed, so this request cannot land it.
-   */
-  public static LandResult.@Nullable Landed findLegacyReplay(
-      Repository repository,
-      Caller caller,
-      ChangesetId draft,
-      List<RepositoryPath> requireUnchanged) {
-    LandRequest request =
-        new LandRequest.OfDraft(
-            createDraftRequest(draft).idempotencyKey(), draft, requireUnchanged);
-    try {
-      return !requireUnchanged.isEmpty()
-              && repository.land(caller, request) instanceof LandResult.Landed landed
-          ? landed
-          : null;
-    } catch (PitonException _) {
-      return null; // The key names a request with other paths.
-    }
   }
 
   private LandOutcome land(Consumer<LandResult.Landed> earlierReporter) {
