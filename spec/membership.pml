@@ -9,6 +9,8 @@
  *   a leader. Until the end of a change is committed, it must be a joint quorum. Sets whose
  *   most recent log is that of a node not yet added are exempt.
  * - With CHECK_RESTART: if every node restarts and all answer, they can elect a leader.
+ * - With CHECK_READ: a read of OverlappedReads includes every entry that was committed before it
+ *   began. NO_LEADER_CONFIGURATION lets it count a quorum of any responder's configuration.
  *
  * Assumed: the nodes that have lost state and are not yet recovered are a minority of each
  * configuration in force.
@@ -342,8 +344,39 @@ inline select_subset() {
 #endif
 }
 
+#ifdef CHECK_READ
+/*
+ * Term 1 has committed an entry from the start, so its leader's commit index has all that the term
+ * commits. A read that this leader serves is stale exactly if term 2 had committed when it began.
+ * Such a read must never complete.
+ */
+byte read_responders;
+byte read_steps; /* the configurations whose quorum confirms the read */
+bool read_has_leader;
+
+inline respond_to_read() {
+  d_step {
+    committed >= ENTRY(2, 0) && self.phase == open && self.term <= 1 && !HAS(read_responders, i) ->
+    read_responders = read_responders | BIT(i);
+    read_has_leader = read_has_leader || self.leader;
+#ifdef NO_LEADER_CONFIGURATION
+    read_steps = read_steps | BIT(self.step);
+#else
+    read_steps = read_steps | (self.leader -> BIT(self.step) : 0);
+#endif
+    for (k : 0 .. STEPS - 1) {
+      assert(!(read_has_leader && HAS(read_steps, k) && IS_QUORUM(read_responders, k)))
+    };
+    skip
+  }
+}
+#endif
+
 inline take_step() {
   if
+#ifdef CHECK_READ
+  :: respond_to_read()
+#endif
   :: self.phase == open && !self.leader && self.log != 0 && self.term < MAX_TERM ->
      select_subset(); d_step { run_election(); skip }
   :: self.phase == probing -> select_subset(); d_step { probe_peers(); skip }

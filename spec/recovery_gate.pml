@@ -17,11 +17,19 @@
  * CAN_RESTART(node, count). Each of NO_GATE, NO_VOTE_FORFEIT, NO_RECOVERED_CHECK, NO_LEADER_CHECK,
  * NO_FENCE, NO_FIRST_BOUND and NO_SECOND_ROUND removes one rule.
  *
- * With REPLACEMENT and three voters, the first restart is that of node 0 on another machine, and its old process
+ * With REPLACEMENT, the first restart is that of node 0 on another machine, and its old process
  * keeps running. Probes reach only the new one, and its first round also registers it.
- * NO_REGISTRATION removes that rule.
+ * NO_REGISTRATION removes that rule, and CAN_REPLACE restricts when it happens.
+ *
+ * CHECK_READ adds one read of OverlappedReads: it must include every entry that was committed
+ * before it began. Each of NO_READ_QUORUM, NO_READ_GATE, NO_OWN_COMMIT and NO_READ_TABLES removes
+ * one of its rules. With CHECK_READ_ENDS, a read that completes is a violation, which shows that
+ * reads do complete.
  */
 
+#ifndef CAN_REPLACE
+#define CAN_REPLACE true
+#endif
 #ifdef REPLACEMENT
 #define OLD VOTERS
 #define PROCESSES (VOTERS + 1)
@@ -29,7 +37,7 @@
 #define IS_RUNNING (i != OLD || restart_count > 0)
 #define ACCEPTS_OLD(node) (restart_count > 0 && (node) != 0 && !(registered & BIT(node)))
 #define CAN_TALK(a, b) (((a) != OLD || ACCEPTS_OLD(b)) && ((b) != OLD || ACCEPTS_OLD(a)))
-#define CAN_RESTART(node, count) (node != OLD && (count > 0 || node == 0))
+#define CAN_RESTART(node, count) (node != OLD && (count > 0 || node == 0 && CAN_REPLACE))
 #else
 #define PROCESSES VOTERS
 #define NAME(node) (node)
@@ -296,6 +304,9 @@ inline take_peer_step(j) {
      }
   :: d_step { /* Probe a fenced peer. */
        j < VOTERS && self.phase != probing && self.denied_term[NAME(j)] == FENCED ->
+#ifdef REPLACEMENT
+       registered = registered | (i == 0 && restart_count > 0 || registered & BIT(i) -> BIT(j) : 0);
+#endif
        self.denied_term[NAME(j)] = LAST_OWN_TERM(j, peer.term)
      }
   fi
@@ -318,18 +329,103 @@ inline receive_append(j) {
   }
 }
 
+#ifdef CHECK_READ
+/*
+ * The reader is no particular node, so it knows only what the responses tell it. It guesses the
+ * leader's term first, and ignores the responses of later terms.
+ */
+byte read_term;       /* 0 before the read begins */
+byte read_required;   /* the entries committed by then */
+byte read_responders; /* by process */
+bool read_has_leader;
+byte read_result;     /* the entries through the leader's commit index */
+bool read_knows_replacement;
+
+#ifdef NO_READ_GATE
+#define CAN_RESPOND true
+#else
+#define CAN_RESPOND (self.phase == open)
+#endif
+#ifdef NO_OWN_COMMIT
+#define CAN_REPORT_COMMIT true
+#else
+#define CAN_REPORT_COMMIT (committed & BIT(read_term))
+#endif
+/* Any other read is correct, since the leader's commit index covers its whole log. */
+#if defined(NO_OWN_COMMIT) || defined(CHECK_READ_ENDS)
+#define MAY_BE_STALE(term) committed
+#else
+#define MAY_BE_STALE(term) (committed & ~leader_log[term])
+#endif
+#ifdef REPLACEMENT
+#ifdef NO_READ_TABLES /* The reader is the last voter, and uses only its own table. */
+#define KNOWS_REPLACEMENT (registered & BIT(VOTERS - 1))
+#define INCLUDES_READER (read_responders & BIT(VOTERS - 1))
+#else
+#define KNOWS_REPLACEMENT read_knows_replacement
+#endif
+#define READ_VOTERS \
+  (read_responders & ALL | (read_responders & BIT(OLD) && !KNOWS_REPLACEMENT -> BIT(0) : 0))
+#else
+#define READ_VOTERS read_responders
+#endif
+#ifndef INCLUDES_READER
+#define INCLUDES_READER true
+#endif
+#ifdef NO_READ_QUORUM
+#define HAS_READ_QUORUM true
+#else
+#define HAS_READ_QUORUM (IS_MAJORITY(READ_VOTERS) && INCLUDES_READER)
+#endif
+
+inline begin_read(term) {
+  d_step {
+    i == 0 && read_term == 0 && leader_log[term] != 0 && MAY_BE_STALE(term) ->
+    read_term = term; read_required = committed
+  }
+}
+
+inline respond_to_read() {
+  d_step {
+    IS_RUNNING && read_term != 0 && !(read_responders & BIT(i)) && CAN_RESPOND &&
+        self.term <= read_term ->
+    read_responders = read_responders | BIT(i);
+#ifdef REPLACEMENT
+    read_knows_replacement = read_knows_replacement || registered & BIT(i);
+#endif
+    if
+    :: self.role == leader && self.term == read_term && CAN_REPORT_COMMIT ->
+       read_has_leader = true; read_result = (committed & BIT(read_term) -> self.log : 0)
+    :: else
+    fi;
+#ifdef CHECK_READ_ENDS
+    assert(!(read_has_leader && HAS_READ_QUORUM))
+#else
+    assert(!(read_has_leader && HAS_READ_QUORUM) || (read_required & ~read_result) == 0)
+#endif
+  }
+}
+#endif
+
 active [PROCESSES] proctype run_voter() {
   byte old_term;
   do
+#ifdef CHECK_READ
+  :: begin_read(1)
+  :: begin_read(2)
+  :: respond_to_read()
+#endif
   :: take_node_step()
   :: take_peer_step((_pid + 1) % PROCESSES)
   :: take_peer_step((_pid + 2) % PROCESSES)
-#ifdef REPLACEMENT
+#if PROCESSES > 3
   :: take_peer_step((_pid + 3) % PROCESSES)
 #endif
-#if VOTERS == 5
-  :: take_peer_step((_pid + 3) % VOTERS)
-  :: take_peer_step((_pid + 4) % VOTERS)
+#if PROCESSES > 4
+  :: take_peer_step((_pid + 4) % PROCESSES)
+#endif
+#if PROCESSES > 5
+  :: take_peer_step((_pid + 5) % PROCESSES)
 #endif
   :: receive_append(1)
   :: receive_append(2)
