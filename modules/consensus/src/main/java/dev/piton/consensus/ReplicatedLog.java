@@ -108,6 +108,12 @@ public interface ReplicatedLog extends AutoCloseable {
   CompletableFuture<Void> transferLeadership(@Nullable String nodeId);
 
   /**
+   * Tells leaders whether to hand over to this replica, when their network is bad or they are not
+   * preferred. It is {@link LeaderPreference#UNFIT} at the start.
+   */
+  default void setLeaderPreference(LeaderPreference preference) {}
+
+  /**
    * Replaces the configured stores. New connections and the recovery gate use them; the voters do
    * not change.
    */

@@ -4,7 +4,11 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.Set;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntSupplier;
@@ -55,18 +59,22 @@ final class Link implements AutoCloseable {
     }
   }
 
+  /** {@code bytes} is empty at the end of the stream. */
+  private record Chunk(byte[] bytes, long dueNanos) {}
+
   private void forwardBytes(Socket source, Socket target) {
     sockets.add(source);
-    byte[] buffer = new byte[64 << 10];
+    BlockingQueue<Chunk> chunks = new ArrayBlockingQueue<>(64);
+    Thread reader = Thread.startVirtualThread(() -> readChunks(source, chunks));
     try {
       target.setTcpNoDelay(true);
-      for (int count; (count = source.getInputStream().read(buffer)) >= 0; ) {
-        Thread.sleep(delayMillis);
+      for (Chunk chunk = chunks.take(); chunk.bytes().length > 0; chunk = chunks.take()) {
+        Thread.sleep(Duration.ofNanos(chunk.dueNanos() - System.nanoTime()));
         while (isStalled(source) && !source.isClosed()) {
           Thread.sleep(5);
         }
-        target.getOutputStream().write(buffer, 0, count);
-        forwardedBytes.addAndGet(count);
+        target.getOutputStream().write(chunk.bytes());
+        forwardedBytes.addAndGet(chunk.bytes().length);
       }
     } catch (IOException | InterruptedException e) {
       // Either end closed the connection.
@@ -74,6 +82,24 @@ final class Link implements AutoCloseable {
       sockets.remove(source);
       closeSocket(source);
       closeSocket(target);
+      reader.interrupt();
+    }
+  }
+
+  private void readChunks(Socket source, BlockingQueue<Chunk> chunks) {
+    byte[] buffer = new byte[64 << 10];
+    try {
+      try {
+        for (int count; (count = source.getInputStream().read(buffer)) >= 0; ) {
+          long dueNanos = System.nanoTime() + Duration.ofMillis(delayMillis).toNanos();
+          chunks.put(new Chunk(Arrays.copyOf(buffer, count), dueNanos));
+        }
+      } catch (IOException e) {
+        // Either end closed the connection.
+      }
+      chunks.put(new Chunk(new byte[0], 0));
+    } catch (InterruptedException e) {
+      // The writer has ended.
     }
   }
 

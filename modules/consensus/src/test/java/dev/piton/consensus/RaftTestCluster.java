@@ -36,6 +36,7 @@ public final class RaftTestCluster implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(40);
 
   final List<RaftTestNode> nodes = new ArrayList<>();
+  Duration electionTimeout = ELECTION_TIMEOUT;
   long snapshotThresholdBytes = ReplicatedLogOptions.DEFAULT_SNAPSHOT_THRESHOLD_BYTES;
 
   private final Path directory;
@@ -115,7 +116,7 @@ public final class RaftTestCluster implements AutoCloseable {
             .toList(),
         node.tls,
         node.lostPeerIds,
-        ELECTION_TIMEOUT,
+        electionTimeout,
         snapshotThresholdBytes,
         () -> node.mayBeginLog);
   }

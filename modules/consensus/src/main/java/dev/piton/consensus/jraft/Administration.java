@@ -2,6 +2,7 @@ package dev.piton.consensus.jraft;
 
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.error.RaftError;
 import dev.piton.consensus.ConsensusException;
@@ -89,6 +90,39 @@ final class Administration {
                 Reason.INVALID_REQUEST, "nodeId=" + successorId + " did not take over leadership");
           }
         });
+  }
+
+  /**
+   * Transfers over a bad network, on which a probe of the successor would prolong the outage.
+   *
+   * @param onProposalsStopped runs once the log has stopped growing
+   */
+  CompletableFuture<Void> transferWithoutProbe(String successorId, Runnable onProposalsStopped) {
+    return startOperation(
+        transferring,
+        () -> {
+          ScopedValue.where(
+                  RaftNodeOptions.TRANSFER_TIMEOUT_MILLIS, (int) SUCCESSOR_TIMEOUT.toMillis())
+              .call(() -> {
+                startTransfer(successorId);
+                return successorId;
+              });
+          Thread.sleep(POLL_INTERVAL); // The last entries are on another connection.
+          onProposalsStopped.run();
+          waitUntil(() -> raftNode.node.getNodeState() != State.STATE_TRANSFERRING);
+          if (raftNode.isLeader()) {
+            throw new ConsensusException(
+                Reason.UNAVAILABLE, "nodeId=" + successorId + " did not take over leadership");
+          }
+        });
+  }
+
+  boolean isTransferring() {
+    return transferring.get();
+  }
+
+  boolean isChangingMembership() {
+    return changingMembership.get();
   }
 
   /** A transfer stops proposals, so it starts only for a voter that can take over at once. */

@@ -1,10 +1,7 @@
 package dev.piton.consensus.jraft;
 
-import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
-import dev.piton.consensus.jraft.workaround.ForgedRequests;
 import dev.piton.consensus.recovery.PeerState;
 import dev.piton.consensus.recovery.RecoveryGate;
-import dev.piton.consensus.transport.MessageType;
 import dev.piton.consensus.transport.TransportClient;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +18,6 @@ import org.slf4j.LoggerFactory;
 final class ApplyBacklog {
   private static final Logger LOG = LoggerFactory.getLogger(ApplyBacklog.class);
   private static final Duration HANDOVER_INTERVAL = Duration.ofMillis(200);
-  private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(2);
 
   private final RaftNode raftNode;
   private final RaftStateMachine stateMachine;
@@ -53,7 +49,7 @@ final class ApplyBacklog {
   /** The owner calls it periodically. */
   void checkBacklog() {
     if (firstRead.isCompletedExceptionally() && gate.isOpen()) {
-      firstRead = reads.startRead(raftNode.node);
+      firstRead = reads.startRead();
     }
     long now = System.nanoTime();
     if (!raftNode.node.isLeader(false) || stateMachine.isLeading()) {
@@ -96,10 +92,6 @@ final class ApplyBacklog {
         own.appliedIndex(),
         own.lastPosition().index(),
         peerId);
-    TimeoutNowRequest request =
-        ForgedRequests.createTimeoutNow(
-            raftNode.node.getNodeId(), PeerIds.toPeerId(peerId), own.term());
-    var _ =
-        client.callPeer(peerId, MessageType.TIMEOUT_NOW, request.toByteArray(), HANDOVER_TIMEOUT);
+    raftNode.requestElection(client, peerId, own.term());
   }
 }

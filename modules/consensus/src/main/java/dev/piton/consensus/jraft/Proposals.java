@@ -57,6 +57,12 @@ final class Proposals {
     return proposal.result;
   }
 
+  long getPendingBytes() {
+    return MAX_PENDING_BYTES
+        - availableBytes.availablePermits()
+        - (long) OVERHEAD_BYTES * pending.size();
+  }
+
   void failPendingProposals() {
     pending.forEach(proposal -> proposal.fail(Reason.OUTCOME_UNKNOWN, "the replica has stopped"));
   }

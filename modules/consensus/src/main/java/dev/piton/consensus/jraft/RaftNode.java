@@ -1,5 +1,7 @@
 package dev.piton.consensus.jraft;
 
+import static java.util.Objects.requireNonNull;
+
 import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.core.ElectionPriority;
 import com.alipay.sofa.jraft.core.NodeImpl;
@@ -10,27 +12,34 @@ import com.alipay.sofa.jraft.storage.LogStorage;
 import dev.piton.consensus.ReplicatedLog;
 import dev.piton.consensus.ReplicatedStateMachine;
 import dev.piton.consensus.Voter;
+import dev.piton.consensus.jraft.workaround.CommitState;
 import dev.piton.consensus.jraft.workaround.CompactionBarrier;
 import dev.piton.consensus.jraft.workaround.Elections;
 import dev.piton.consensus.jraft.workaround.ForgedRequests;
 import dev.piton.consensus.jraft.workaround.NodeLock;
 import dev.piton.consensus.jraft.workaround.Priorities;
 import dev.piton.consensus.jraft.workaround.RaftTimers;
+import dev.piton.consensus.quorum.CommitPoint;
 import dev.piton.consensus.recovery.DivergenceDetector;
 import dev.piton.consensus.recovery.GatedReplica;
 import dev.piton.consensus.recovery.PeerState;
 import dev.piton.consensus.storage.LogPosition;
 import dev.piton.consensus.storage.ReplicaStorage;
+import dev.piton.consensus.transport.MessageType;
+import dev.piton.consensus.transport.TransportClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** SOFAJRaft's node, with the queries and controls that its interface lacks. Thread-safe. */
 final class RaftNode implements GatedReplica {
   /** SOFAJRaft registers nodes process-wide by group and peer id. Peers ignore the group id. */
   private static final AtomicLong GROUP_COUNT = new AtomicLong();
+
+  private static final Duration ELECTION_REQUEST_TIMEOUT = Duration.ofSeconds(2);
 
   record Progress(long appliedIndex, long commitIndex) {}
 
@@ -46,6 +55,7 @@ final class RaftNode implements GatedReplica {
   private volatile Progress lastProgress = new Progress(0, 0);
   private final ReplicaStorage storage;
   private volatile boolean isInitialized;
+  private volatile @Nullable CommitState commitState;
   private volatile List<String> configuredIds = List.of();
 
   RaftNode(
@@ -68,6 +78,7 @@ final class RaftNode implements GatedReplica {
       return false;
     }
     compactionBarrier.trackReplicators(node);
+    commitState = new CommitState(node);
     isInitialized = true;
     return true;
   }
@@ -99,6 +110,42 @@ final class RaftNode implements GatedReplica {
   boolean isLeader() {
     State state = node.getNodeState();
     return state == State.STATE_LEADER || state == State.STATE_TRANSFERRING;
+  }
+
+  /** The node must have started. */
+  CommitState getCommitState() {
+    return requireNonNull(commitState);
+  }
+
+  Optional<CommitPoint> findCommitPoint() {
+    return isLeader()
+        ? nodeLock.readValue(getCommitState()::readCommitPoint, Optional::empty)
+        : Optional.empty();
+  }
+
+  /** Commits through {@code point} if this follower has synced its entry. */
+  void advanceCommit(CommitPoint point) {
+    LogPosition synced = storage.getLastPosition();
+    if (synced.term() != point.term()
+        || synced.index() < point.index()
+        || getCommitState().getCommitIndex() >= point.index()) {
+      return;
+    }
+    // Read after the position: it is that term's leader, or else the request's term is stale.
+    PeerId leader = node.getLeaderId();
+    if (leader != null && node.getNodeState() == State.STATE_FOLLOWER) {
+      node.handleAppendEntriesRequest(
+          ForgedRequests.createCommitNotice(node.getNodeId(), leader, point.term(), point.index()),
+          null);
+    }
+  }
+
+  /** Makes {@code peerId} start an election if it is still in {@code term}. */
+  void requestElection(TransportClient client, String peerId, long term) {
+    byte[] request =
+        ForgedRequests.createTimeoutNow(node.getNodeId(), PeerIds.toPeerId(peerId), term)
+            .toByteArray();
+    var _ = client.callPeer(peerId, MessageType.TIMEOUT_NOW, request, ELECTION_REQUEST_TIMEOUT);
   }
 
   /**

@@ -19,6 +19,9 @@ import java.util.Map;
 
 /** SOFAJRaft's settings. They also carry the transport to its process-wide RPC factory. */
 final class RaftNodeOptions extends NodeOptions {
+  /** SOFAJRaft abandons a transfer after the election timeout, or this if bound at its start. */
+  static final ScopedValue<Integer> TRANSFER_TIMEOUT_MILLIS = ScopedValue.newInstance();
+
   private static final long MIN_MEMORY_LOG_BYTES = 2L * Proposals.MAX_PENDING_BYTES;
 
   final TransportClient client;
@@ -66,7 +69,7 @@ final class RaftNodeOptions extends NodeOptions {
    */
   @Override
   public int getElectionTimeoutMs() {
-    return electionTimeout.getMillis();
+    return TRANSFER_TIMEOUT_MILLIS.orElse(electionTimeout.getMillis());
   }
 
   /**

@@ -44,6 +44,7 @@ final class RaftRequestHandler implements RequestHandler {
   private final FlowControl flowControl;
   private final MemoryLog memoryLog;
   private final BooleanSupplier acceptsEntries;
+  private final VoterNetwork network;
   private final ReplicatedStateMachine machine;
 
   /** A vote either precedes a probe's response, which then shows its term, or obeys its fence. */
@@ -55,9 +56,11 @@ final class RaftRequestHandler implements RequestHandler {
       ReplicaStorage storage,
       Lifecycle lifecycle,
       BooleanSupplier acceptsEntries,
+      VoterNetwork network,
       ReplicatedStateMachine machine) {
     this.machine = machine;
     this.acceptsEntries = acceptsEntries;
+    this.network = network;
     this.raftNode = raftNode;
     this.node = raftNode.node;
     this.gate = gate;
@@ -86,6 +89,10 @@ final class RaftRequestHandler implements RequestHandler {
         yield callNode(done -> node.handleTimeoutNowRequest(request, done));
       }
       case READ_INDEX -> handleReadIndex(ReadIndexRequest.parseFrom(body));
+      case READ_REPORT -> {
+        checkAvailable(gate.isOpen(), "is catching up");
+        yield CompletableFuture.completedFuture(network.encodeReport());
+      }
       case INSTALL_SNAPSHOT -> installSnapshot(InstallSnapshotRequest.parseFrom(body));
       case READ_SNAPSHOT -> CompletableFuture.completedFuture(readSnapshot(body));
       case READ_RECORD ->

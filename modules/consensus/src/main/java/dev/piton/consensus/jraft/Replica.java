@@ -4,6 +4,7 @@ import com.alipay.sofa.jraft.core.State;
 import dev.piton.consensus.ConsensusException;
 import dev.piton.consensus.ConsensusException.Reason;
 import dev.piton.consensus.CorruptLogException;
+import dev.piton.consensus.LeaderPreference;
 import dev.piton.consensus.LogReader;
 import dev.piton.consensus.LogStatus;
 import dev.piton.consensus.LogStatus.Role;
@@ -61,6 +62,7 @@ public final class Replica implements ReplicatedLog {
   private final ApplyBacklog backlog;
   private final CommitLag lag = new CommitLag();
   private final Proposals proposals;
+  private final VoterNetwork network;
   private final PendingReadIndexes reads;
   private final Administration administration;
   private final Thread gateThread;
@@ -167,7 +169,8 @@ public final class Replica implements ReplicatedLog {
     raftNode.setConfiguredStores(options.voters());
     client.suspendLeadershipWhile(raftNode.readStalls::hasStalledRead);
     proposals = new Proposals(lifecycle);
-    reads = new PendingReadIndexes(lifecycle);
+    network = new VoterNetwork(raftNode, storage, client);
+    reads = new PendingReadIndexes(lifecycle, raftNode, network);
     gate = new RecoveryGate(options, raftNode, client, raftNode.divergence);
     administration = new Administration(raftNode, addressBook, lifecycle, gate::probePeer);
     gateThread = Thread.ofPlatform().daemon().name("raft-recovery-gate").unstarted(this::runGate);
@@ -190,13 +193,18 @@ public final class Replica implements ReplicatedLog {
           ? e
           : new IOException("cannot start Raft in dataDirectory=" + options.dataDirectory(), cause);
     }
+    raftNode.getCommitState().addApplyListener(reads::completeAppliedReads);
     server.start(
-        new RaftRequestHandler(raftNode, gate, storage, lifecycle, this::acceptsEntries, machine));
+        new RaftRequestHandler(
+            raftNode, gate, storage, lifecycle, this::acceptsEntries, network, machine));
     gateThread.start();
     // Each has a thread, since the later two wait for locks that the library holds during disk I/O.
     scheduleMaintenance(() -> {
       client.expireCalls();
       reads.expireReads();
+      if (gate.isOpen() && !lifecycle.isStopped()) {
+        network.checkNetwork(administration, proposals.getPendingBytes());
+      }
     });
     scheduleMaintenance(this::checkProgress);
     scheduleMaintenance(() -> {
@@ -354,7 +362,7 @@ public final class Replica implements ReplicatedLog {
               Reason.UNAVAILABLE,
               "nodeId=" + options.nodeId() + " is recovering or is being removed"));
     }
-    return reads.startRead(raftNode.node);
+    return reads.startRead();
   }
 
   @Override
@@ -427,6 +435,11 @@ public final class Replica implements ReplicatedLog {
   @Override
   public CompletableFuture<Void> transferLeadership(@Nullable String nodeId) {
     return administration.transferLeadership(nodeId);
+  }
+
+  @Override
+  public void setLeaderPreference(LeaderPreference preference) {
+    network.setPreference(preference);
   }
 
   @Override

@@ -31,6 +31,7 @@ final class ClientConnection {
   final Voter peer;
   private final Incarnations incarnations;
   private volatile long peerProcessId = Incarnations.UNKNOWN_PROCESS_ID;
+  private volatile int peerMaxCode = MessageType.BASE_MAX_CODE;
   private final FrameChannel channel = new FrameChannel(new Socket());
   private final long createdNanos = System.nanoTime();
   private final Map<Long, Call> pendingCalls = new HashMap<>();
@@ -52,6 +53,7 @@ final class ClientConnection {
       Handshake handshake = Handshake.decode(channel.readFrame(input), nodeId);
       incarnations.mergeTable(handshake.incarnations());
       peerProcessId = handshake.processId();
+      peerMaxCode = handshake.maxMessageCode();
       addressBook.mergeAddresses(handshake.senderId(), handshake.addresses());
       channel.socket.setSoTimeout(0);
       while (true) {
@@ -72,6 +74,9 @@ final class ClientConnection {
       throws IOException {
     if (failure != null) {
       throw failure;
+    }
+    if (type.code > peerMaxCode) {
+      throw new IOException(peer + " is not known to accept type=" + type);
     }
     long callId = ++lastCallId;
     if (pendingCalls.size() >= FrameChannel.MAX_QUEUED_FRAMES

@@ -18,7 +18,8 @@ record Handshake(
     String receiverId,
     List<Voter> addresses,
     long processId,
-    List<Incarnations.Incarnation> incarnations) {
+    List<Incarnations.Incarnation> incarnations,
+    int maxMessageCode) {
   private static final int PROTOCOL_VERSION = 1;
 
   Frame encode() {
@@ -30,6 +31,7 @@ record Handshake(
           AddressBook.writeAddresses(output, addresses);
           output.writeLong(processId);
           Incarnations.writeTable(output, incarnations);
+          output.writeInt(maxMessageCode);
         });
     return new Frame(0, MessageType.HANDSHAKE, body);
   }

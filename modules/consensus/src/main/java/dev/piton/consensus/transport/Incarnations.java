@@ -119,7 +119,8 @@ public final class Incarnations {
     }
   }
 
-  private boolean isCurrent(String id, long expectedProcessId) {
+  /** Returns false if another process has registered under {@code id}. */
+  public boolean isCurrent(String id, long expectedProcessId) {
     Incarnation incarnation = newest.get(id);
     return incarnation == null || incarnation.processId() == expectedProcessId;
   }

@@ -16,7 +16,13 @@ public enum MessageType {
   PROBE(9, TrafficClass.CONTROL),
   READ_SNAPSHOT(10, TrafficClass.SNAPSHOT),
   /** No part of Raft, so any process may send it. Unknown before release 0.4.0. */
-  READ_RECORD(11, TrafficClass.SNAPSHOT);
+  READ_RECORD(11, TrafficClass.SNAPSHOT),
+  READ_REPORT(12, TrafficClass.CONTROL);
+
+  /** The last code that every release accepts. An unknown code closes the connection. */
+  static final int BASE_MAX_CODE = 11;
+
+  static final int MAX_CODE = values()[values().length - 1].code;
 
   /** Each traffic class has its own connection, so that heartbeats never queue behind bulk data. */
   enum TrafficClass {

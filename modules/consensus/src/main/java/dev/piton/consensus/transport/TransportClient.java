@@ -91,7 +91,8 @@ public final class TransportClient implements AutoCloseable {
             peer.nodeId(),
             addressBook.listAddresses(),
             incarnations.getProcessId(),
-            incarnations.listIncarnations()));
+            incarnations.listIncarnations(),
+            MessageType.MAX_CODE));
     connections.put(route, connection);
     Thread.ofPlatform()
         .daemon()

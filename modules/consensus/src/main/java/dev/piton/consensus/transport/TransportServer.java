@@ -97,7 +97,8 @@ public final class TransportServer implements AutoCloseable {
                   handshake.senderId(),
                   addressBook.listAddresses(),
                   incarnations.getProcessId(),
-                  incarnations.listIncarnations())
+                  incarnations.listIncarnations(),
+                  MessageType.MAX_CODE)
               .encode());
       channel.socket.setSoTimeout(IDLE_TIMEOUT_MILLIS);
       while (true) {

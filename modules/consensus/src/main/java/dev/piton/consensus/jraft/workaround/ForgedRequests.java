@@ -2,6 +2,7 @@ package dev.piton.consensus.jraft.workaround;
 
 import com.alipay.sofa.jraft.entity.NodeId;
 import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 
@@ -33,6 +34,20 @@ public final class ForgedRequests {
         .setServerId(leader.getPeerId().getEndpoint().toString())
         .setPeerId(successor.toString())
         .setTerm(term)
+        .build();
+  }
+
+  /** Tells {@code node} that the entry of {@code term} at {@code index} is committed. */
+  public static AppendEntriesRequest createCommitNotice(
+      NodeId node, PeerId leader, long term, long index) {
+    return AppendEntriesRequest.newBuilder()
+        .setGroupId(node.getGroupId())
+        .setServerId(leader.toString())
+        .setPeerId(node.getPeerId().getEndpoint().toString())
+        .setTerm(term)
+        .setPrevLogTerm(term)
+        .setPrevLogIndex(index)
+        .setCommittedIndex(index)
         .build();
   }
 }

@@ -1,0 +1,50 @@
+package dev.piton.consensus;
+
+import static dev.piton.consensus.RaftTestCluster.findLeader;
+import static dev.piton.consensus.RaftTestCluster.readValues;
+import static dev.piton.consensus.RaftTestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LeaderPlacementClusterTest {
+  @TempDir Path directory;
+
+  @Test
+  void leadershipMovesToThePreferredVoter() throws Exception {
+    try (var cluster = new RaftTestCluster(directory, 3)) {
+      RaftTestNode preferred = cluster.listOthers(cluster.startAll()).getFirst();
+
+      preferred.log.setLeaderPreference(LeaderPreference.PREFERRED);
+
+      waitUntil("the handover", () -> findLeader(cluster.nodes).equals(Optional.of(preferred)));
+    }
+  }
+
+  /**
+   * The round trip stays far below the election timeout, so only a handover replaces the leader.
+   */
+  @Test
+  void leaderWithSlowLinksHandsOverToTheVoterThatIsFit() throws Exception {
+    try (var cluster = new RaftTestCluster(directory, 3)) {
+      cluster.electionTimeout = Duration.ofSeconds(2);
+      RaftTestNode leader = cluster.startAll();
+      List<RaftTestNode> others = cluster.listOthers(leader);
+      others.getFirst().log.setLeaderPreference(LeaderPreference.NORMAL);
+      cluster.commitValue("value");
+
+      for (RaftTestNode node : others) {
+        cluster.getLink(leader, node).delayMillis = 150;
+        cluster.getLink(node, leader).delayMillis = 150;
+      }
+
+      assertThat(RaftTestCluster.waitForLeader(others)).isEqualTo(others.getFirst());
+      assertThat(readValues(leader)).containsExactly("value");
+    }
+  }
+}

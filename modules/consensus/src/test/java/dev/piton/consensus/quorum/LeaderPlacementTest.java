@@ -1,0 +1,101 @@
+package dev.piton.consensus.quorum;
+
+import static dev.piton.consensus.LeaderPreference.NORMAL;
+import static dev.piton.consensus.LeaderPreference.PREFERRED;
+import static dev.piton.consensus.LeaderPreference.UNFIT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piton.consensus.LeaderPreference;
+import dev.piton.consensus.quorum.LeaderPlacement.Handover;
+import dev.piton.consensus.quorum.LeaderPlacement.Leader;
+import dev.piton.consensus.quorum.LeaderPlacement.Reason;
+import dev.piton.consensus.quorum.RoundTrips.Peer;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class LeaderPlacementTest {
+  private static final long MILLIS = 1_000_000;
+
+  private final LeaderPlacement placement = new LeaderPlacement(0);
+  private long nowNanos;
+
+  @Test
+  void slowLeaderSelectsAFitPeerAndPrefersThePreferred() {
+    Peer[] peers = {
+      createPeer("unfit", UNFIT, 1, 0),
+      createPeer("neighbour", PREFERRED, 400, 0),
+      createPeer("fastest", NORMAL, 60, 0),
+      createPeer("preferred", PREFERRED, 80, 0)
+    };
+
+    assertThat(runFor(300, createLeader(PREFERRED, 400), peers)).isEmpty();
+    assertThat(runFor(100, createLeader(PREFERRED, 400), peers))
+        .containsExactly(new Handover("preferred", Reason.SLOW_NETWORK));
+  }
+
+  @Test
+  void smallOrBriefDifferenceMovesNothing() {
+    assertThat(runFor(9000, createLeader(NORMAL, 90), createPeer("b", NORMAL, 1, 0))).isEmpty();
+    assertThat(runFor(9000, createLeader(NORMAL, 290), createPeer("b", NORMAL, 150, 0))).isEmpty();
+    for (int round = 0; round < 5; round++) {
+      assertThat(runFor(300, createLeader(NORMAL, 900), createPeer("b", NORMAL, 1, 0))).isEmpty();
+      assertThat(runFor(100, createLeader(NORMAL, 1), createPeer("b", NORMAL, 1, 0))).isEmpty();
+    }
+  }
+
+  @Test
+  void pauseOfTheLeaderIsNoSlowNetwork() {
+    nowNanos += 900 * MILLIS;
+
+    assertThat(runFor(200, createLeader(NORMAL, 900), createPeer("b", NORMAL, 1, 900))).isEmpty();
+  }
+
+  @Test
+  void ownBulkDataExcusesSlownessButNotSilence() {
+    var uploading = new Leader(NORMAL, 900 * MILLIS, 4 << 20);
+
+    assertThat(runFor(9000, uploading, createPeer("b", PREFERRED, 80, 0))).isEmpty();
+    assertThat(runFor(100, uploading, createPeer("b", NORMAL, 80, 700)))
+        .containsExactly(new Handover("b", Reason.SILENT_NETWORK));
+  }
+
+  @Test
+  void repeatedHandoversBackOff() {
+    assertThat(runFor(60_000, createLeader(NORMAL, 400), createPeer("b", NORMAL, 80, 0)))
+        .hasSize(4);
+  }
+
+  @Test
+  void preferredPeerTakesOverOnceItHasBeenHealthyForAWhile() {
+    Leader leader = createLeader(NORMAL, 80);
+
+    assertThat(runFor(9000, leader, createPeer("b", PREFERRED, 175, 0))).isEmpty();
+    assertThat(runFor(4000, leader, createPeer("b", PREFERRED, 120, 0))).isEmpty();
+    assertThat(runFor(100, leader, createPeer("b", UNFIT, 120, 0))).isEmpty();
+    assertThat(runFor(4000, leader, createPeer("b", PREFERRED, 120, 0))).isEmpty();
+    assertThat(runFor(2000, leader, createPeer("b", PREFERRED, 120, 0)))
+        .containsExactly(new Handover("b", Reason.PREFERENCE));
+    assertThat(runFor(9000, createLeader(PREFERRED, 80), createPeer("b", PREFERRED, 80, 0)))
+        .isEmpty();
+  }
+
+  private List<Handover> runFor(long durationMillis, Leader leader, Peer... peers) {
+    List<Handover> handovers = new ArrayList<>();
+    for (long millis = 0; millis < durationMillis; millis += 100) {
+      nowNanos += 100 * MILLIS;
+      placement.selectHandover(leader, List.of(peers), nowNanos).ifPresent(handovers::add);
+    }
+    return handovers;
+  }
+
+  private static Leader createLeader(LeaderPreference preference, long quorumMillis) {
+    return new Leader(preference, quorumMillis * MILLIS, 0);
+  }
+
+  private static Peer createPeer(
+      String nodeId, LeaderPreference preference, long quorumMillis, long ageMillis) {
+    var report = new VoterReport(1, 1, preference, quorumMillis * MILLIS, null);
+    return new Peer(nodeId, 0, report, ageMillis * MILLIS);
+  }
+}
