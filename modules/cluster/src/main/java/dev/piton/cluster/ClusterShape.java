@@ -1,8 +1,16 @@
 package dev.piton.cluster;
 
-import dev.piton.config.Role;
+import static java.util.Objects.requireNonNullElse;
 
-/** The node counts and heap sizes of a local cluster. */
+import dev.piton.config.Role;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The node counts and heap sizes of a local cluster.
+ *
+ * @param storeRegionCount the regions over which the stores and central caches are spread; null for
+ *     region 0 alone
+ */
 public record ClusterShape(
     int storeCount,
     int centralCount,
@@ -10,7 +18,9 @@ public record ClusterShape(
     int cachesPerRegion,
     int hostsPerRegion,
     long hostHeapBytes,
-    long serverHeapBytes) {
+    long serverHeapBytes,
+    @Nullable Integer storeRegionCount,
+    @Nullable Integer leaderRegion) {
   public static final long DEFAULT_HOST_HEAP_BYTES = 256L << 20;
   public static final long DEFAULT_SERVER_HEAP_BYTES = 1L << 30;
   public static final ClusterShape DEFAULT = of(3, 1, 2, 1, 2);
@@ -28,6 +38,44 @@ public record ClusterShape(
     checkRange("nodeCount", nodeCount, 1, MAX_NODE_COUNT);
     checkRange("host-heap", hostHeapBytes, MIN_HEAP_BYTES, 1L << 40);
     checkRange("heap", serverHeapBytes, MIN_HEAP_BYTES, 1L << 40);
+    int spreadCount = requireNonNullElse(storeRegionCount, 1);
+    checkRange("store-regions", spreadCount, 1, storeCount);
+    checkRange("leader-region", requireNonNullElse(leaderRegion, 0), 0, spreadCount - 1);
+    storeRegionCount = spreadCount == 1 ? null : storeRegionCount;
+  }
+
+  /** Creates a shape whose stores are in one region. */
+  public ClusterShape(
+      int storeCount,
+      int centralCount,
+      int regionCount,
+      int cachesPerRegion,
+      int hostsPerRegion,
+      long hostHeapBytes,
+      long serverHeapBytes) {
+    this(
+        storeCount,
+        centralCount,
+        regionCount,
+        cachesPerRegion,
+        hostsPerRegion,
+        hostHeapBytes,
+        serverHeapBytes,
+        null,
+        null);
+  }
+
+  public ClusterShape withStoreRegions(@Nullable Integer count, @Nullable Integer newLeaderRegion) {
+    return new ClusterShape(
+        storeCount,
+        centralCount,
+        regionCount,
+        cachesPerRegion,
+        hostsPerRegion,
+        hostHeapBytes,
+        serverHeapBytes,
+        count,
+        newLeaderRegion);
   }
 
   /** Returns a shape with the default heap sizes. */
@@ -47,7 +95,9 @@ public record ClusterShape(
   public String formatOptions() {
     return "--stores %d --centrals %d --regions %d --region-caches %d --hosts %d"
             .formatted(storeCount, centralCount, regionCount, cachesPerRegion, hostsPerRegion)
-        + " --host-heap %dMiB --heap %dMiB".formatted(hostHeapBytes >> 20, serverHeapBytes >> 20);
+        + " --host-heap %dMiB --heap %dMiB".formatted(hostHeapBytes >> 20, serverHeapBytes >> 20)
+        + (storeRegionCount == null ? "" : " --store-regions " + storeRegionCount)
+        + (leaderRegion == null ? "" : " --leader-region " + leaderRegion);
   }
 
   long getHeapBytes(Role role) {
@@ -63,10 +113,10 @@ public record ClusterShape(
     };
   }
 
-  /** Nodes of a role are numbered region by region. Stores and central caches are in region 0. */
+  /** Stores and central caches take the regions in turn; other nodes fill one after another. */
   int getRegion(Role role, int index) {
     return switch (role) {
-      case STORE, CENTRAL -> 0;
+      case STORE, CENTRAL -> index % requireNonNullElse(storeRegionCount, 1);
       case REGION -> index / cachesPerRegion;
       case HOST -> index / hostsPerRegion;
     };

@@ -37,7 +37,7 @@ final class LocalTopology {
                 shape.getHeapBytes(role)));
       }
     }
-    return new Topology(nodes);
+    return new Topology(nodes, shape.leaderRegion());
   }
 
   static Path getDataDirectory(Path directory, String nodeName) {

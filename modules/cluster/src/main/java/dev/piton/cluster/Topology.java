@@ -4,11 +4,13 @@ import dev.piton.config.NodeConfig;
 import dev.piton.config.NodeConfig.Raft;
 import dev.piton.config.NodeConfig.StorePeer;
 import dev.piton.config.Role;
+import dev.piton.config.StoreLayout;
 import java.net.URI;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A cluster's nodes. The only place that decides who connects to whom. */
-record Topology(List<NodeSpec> nodes) {
+record Topology(List<NodeSpec> nodes, @Nullable Integer leaderRegion) {
   static final int MAX_STORE_COUNT = 9;
 
   Topology {
@@ -28,7 +30,8 @@ record Topology(List<NodeSpec> nodes) {
                 directory.getRaftKeyStore(),
                 directory.getRaftTrustStore(),
                 getStorePeers(),
-                List.of());
+                List.of(),
+                leaderRegion);
     return new NodeConfig(
         node.name(),
         node.role(),
@@ -42,10 +45,15 @@ record Topology(List<NodeSpec> nodes) {
         node.capacity());
   }
 
+  StoreLayout getStoreLayout() {
+    return new StoreLayout(getStorePeers().stream().map(StorePeer::region).toList());
+  }
+
   private List<StorePeer> getStorePeers() {
     return nodes.stream()
         .filter(node -> node.role() == Role.STORE)
-        .map(node -> new StorePeer(node.name(), node.getRaftAddress(), node.getTlsUrl()))
+        .map(node ->
+            new StorePeer(node.name(), node.getRaftAddress(), node.getTlsUrl(), node.region()))
         .toList();
   }
 }

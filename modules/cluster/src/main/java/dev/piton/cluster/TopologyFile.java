@@ -37,7 +37,13 @@ record TopologyFile(
   static TopologyFile read(Path file) {
     TomlTable root =
         TomlTable.read(file)
-            .allowKeys("install_directory", "config_directory", "user", "nodes", "regions");
+            .allowKeys(
+                "install_directory",
+                "config_directory",
+                "user",
+                "nodes",
+                "regions",
+                "leader_region");
     List<TomlTable> tables = root.getTables("nodes");
     List<NodeSpec> nodes = new ArrayList<>();
     Map<String, String> ownersByResource = new HashMap<>();
@@ -55,11 +61,20 @@ record TopologyFile(
       checkUpstream(nodes.get(index), tables.get(index), nodes);
     }
     return new TopologyFile(
-        new Topology(nodes),
+        new Topology(nodes, readLeaderRegion(root, nodes)),
         root.findValue("install_directory", TopologyFile::parsePath).orElse(Path.of("/opt/piton")),
         root.findValue("config_directory", TopologyFile::parsePath).orElse(Path.of("/etc/piton")),
         root.findValue("user", Values::parseName).orElse("piton"),
         NodeConfigFile.readObsoleteRegions(root));
+  }
+
+  private static @Nullable Integer readLeaderRegion(TomlTable root, List<NodeSpec> nodes) {
+    Integer region = root.findValue("leader_region", Values::parseRegion).orElse(null);
+    if (region != null
+        && nodes.stream().noneMatch(node -> node.role() == Role.STORE && node.region() == region)) {
+      throw root.createError("leader_region", "no store is in this region");
+    }
+    return region;
   }
 
   private static NodeSpec readNode(TomlTable table) {

@@ -63,13 +63,16 @@ public record NodeConfig(
    *     does not wait. It restores a leader when too few stores remain to pass the recovery gate.
    *     Empty by default, because a write is lost if such a store held its last copy. See
    *     journal/recovery-gate.md
+   * @param leaderRegion the region to which leadership moves while it has a healthy voter; null
+   *     leaves the leader where it was elected
    */
   public record Raft(
       HostPort listen,
       Path keyStore,
       Path trustStore,
       List<StorePeer> stores,
-      List<String> lostStores) {
+      List<String> lostStores,
+      @Nullable Integer leaderRegion) {
     public Raft {
       lostStores = List.copyOf(lostStores);
       stores = List.copyOf(stores);
@@ -81,7 +84,7 @@ public record NodeConfig(
    *
    * @param url its TLS listener, to which followers forward writes while it leads
    */
-  public record StorePeer(String name, HostPort raftAddress, URI url) {}
+  public record StorePeer(String name, HostPort raftAddress, URI url, int region) {}
 
   /** Explicit sizes. An absent one is derived from the machine by {@link NodeConfig}'s getters. */
   public record Capacity(
@@ -120,7 +123,7 @@ public record NodeConfig(
   /** Returns a copy with the keys of {@code other} that a running node reloads. */
   public NodeConfig withReloadedKeysOf(NodeConfig other) {
     return raft != null && other.raft != null
-        ? withStores(other.raft.stores())
+        ? withRaft(other.raft.stores(), other.raft.leaderRegion())
         : withUpstreams(other.upstreams);
   }
 
@@ -135,9 +138,18 @@ public record NodeConfig(
   }
 
   public NodeConfig withStores(List<StorePeer> stores) {
+    return withRaft(stores, getRaft().leaderRegion());
+  }
+
+  public NodeConfig withLeaderRegion(@Nullable Integer leaderRegion) {
+    return withRaft(getRaft().stores(), leaderRegion);
+  }
+
+  private NodeConfig withRaft(List<StorePeer> stores, @Nullable Integer leaderRegion) {
     Raft old = getRaft();
     Raft newRaft =
-        new Raft(old.listen(), old.keyStore(), old.trustStore(), stores, old.lostStores());
+        new Raft(
+            old.listen(), old.keyStore(), old.trustStore(), stores, old.lostStores(), leaderRegion);
     return new NodeConfig(
         name, role, region, epoch, dataDirectory, listeners, upstreams, newRaft, keys, capacity);
   }

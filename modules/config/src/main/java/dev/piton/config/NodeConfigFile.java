@@ -39,15 +39,16 @@ public final class NodeConfigFile {
       throw root.createError("raft", "only a store has Raft settings");
     }
     readObsoleteRegions(root);
+    int region = root.findValue("region", Values::parseRegion).orElse(0);
     return new NodeConfig(
         name,
         role,
-        root.findValue("region", Values::parseRegion).orElse(0),
+        region,
         root.getValue("epoch", Values::parseEpoch),
         root.getValue("data_directory", root::resolvePath),
         readListeners(root, role),
         readUpstreams(root, role),
-        role == Role.STORE ? readRaft(root.getTable("raft"), name) : null,
+        role == Role.STORE ? readRaft(root.getTable("raft"), name, region) : null,
         readKeys(root.getTable("keys")),
         readCapacity(root.getTable("capacity")));
   }
@@ -117,18 +118,19 @@ public final class NodeConfigFile {
         table.getValue("token_keys", table::resolvePath));
   }
 
-  private static Raft readRaft(TomlTable table, String nodeName) {
-    table.allowKeys("listen", "key_store", "trust_store", "stores", "lost_stores");
+  private static Raft readRaft(TomlTable table, String nodeName, int nodeRegion) {
+    table.allowKeys("listen", "key_store", "trust_store", "stores", "lost_stores", "leader_region");
     List<StorePeer> stores = new ArrayList<>();
     Set<String> names = new HashSet<>();
     Set<HostPort> addresses = new HashSet<>();
     for (TomlTable entry : table.getTables("stores")) {
-      entry.allowKeys("name", "raft_address", "url");
+      entry.allowKeys("name", "raft_address", "url", "region");
       StorePeer store =
           new StorePeer(
               entry.getValue("name", Values::parseName),
               entry.getValue("raft_address", HostPort::parse),
-              entry.getValue("url", Values::parseNodeUrl));
+              entry.getValue("url", Values::parseNodeUrl),
+              entry.findValue("region", Values::parseRegion).orElse(nodeRegion));
       if (!names.add(store.name())) {
         throw entry.createError("name", "another store has this name");
       }
@@ -151,6 +153,7 @@ public final class NodeConfigFile {
         table.getValue("key_store", table::resolvePath),
         table.getValue("trust_store", table::resolvePath),
         stores,
-        lostStores);
+        lostStores,
+        table.findValue("leader_region", Values::parseRegion).orElse(null));
   }
 }

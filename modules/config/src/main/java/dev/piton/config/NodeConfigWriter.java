@@ -55,21 +55,23 @@ public final class NodeConfigWriter {
     appendEntry("cache_disk", config.capacity().cacheDiskBytes());
     appendEntry("disk_reserve", config.capacity().diskReserveBytes());
     if (config.role() == Role.STORE) {
-      appendRaft(config.getRaft());
+      appendRaft(config.getRaft(), config.region());
     }
   }
 
-  private void appendRaft(Raft raft) {
+  private void appendRaft(Raft raft, int nodeRegion) {
     text.append("\n[raft]\n");
     appendEntry("listen", raft.listen());
     appendEntry("key_store", raft.keyStore());
     appendEntry("trust_store", raft.trustStore());
     appendEntry("lost_stores", raft.lostStores().isEmpty() ? null : raft.lostStores());
+    appendEntry("leader_region", raft.leaderRegion());
     for (StorePeer store : raft.stores()) {
       text.append("\n[[raft.stores]]\n");
       appendEntry("name", store.name());
       appendEntry("raft_address", store.raftAddress());
       appendEntry("url", store.url());
+      appendEntry("region", store.region() == nodeRegion ? null : store.region());
     }
   }
 

@@ -41,6 +41,9 @@ import java.util.function.ToLongFunction;
 /** A store with its Raft replica. */
 final class StoreBackend implements Backend {
 
+  /** A few round trips between regions. */
+  private static final long MAX_CURRENT_LAG_MILLIS = 300;
+
   private final NodeConfig config;
   private final Store store;
   private final StorePeers peers;
@@ -122,6 +125,13 @@ final class StoreBackend implements Backend {
   @Override
   public NodeStatus getStatus() {
     return status.readNodeStatus();
+  }
+
+  /** A central cache then reads from a more distant store that is current. */
+  @Override
+  public boolean isIsolated() {
+    LogStatus log = status.readLogStatus();
+    return log.role() == LogStatus.Role.FOLLOWER && log.lagMillis() >= MAX_CURRENT_LAG_MILLIS;
   }
 
   @Override
@@ -247,7 +257,7 @@ final class StoreBackend implements Backend {
 
   @Override
   public void prepareShutdown() throws InterruptedException {
-    handover.transferLeadership(null);
+    handover.prepareShutdown();
   }
 
   @Override

@@ -32,6 +32,18 @@ final class ClusterUpCommand implements Subcommand {
   @Option(names = "--centrals", paramLabel = "N", description = "Central caches (default: 1).")
   private @Nullable Integer centralCount;
 
+  @Option(
+      names = "--store-regions",
+      paramLabel = "N",
+      description = "Spread the stores and central caches over N regions (default: 1).")
+  private @Nullable Integer storeRegionCount;
+
+  @Option(
+      names = "--leader-region",
+      paramLabel = "R",
+      description = "The region in which the leader should run.")
+  private @Nullable Integer leaderRegion;
+
   @Option(names = "--regions", paramLabel = "N", description = "Regions (default: 2).")
   private @Nullable Integer regionCount;
 
@@ -103,7 +115,9 @@ final class ClusterUpCommand implements Subcommand {
           requireNonNullElse(cachesPerRegion, defaults.cachesPerRegion()),
           requireNonNullElse(hostsPerRegion, defaults.hostsPerRegion()),
           requireNonNullElse(hostHeapBytes, defaults.hostHeapBytes()),
-          requireNonNullElse(serverHeapBytes, defaults.serverHeapBytes()));
+          requireNonNullElse(serverHeapBytes, defaults.serverHeapBytes()),
+          storeRegionCount != null ? storeRegionCount : defaults.storeRegionCount(),
+          leaderRegion != null ? leaderRegion : defaults.leaderRegion());
     } catch (IllegalArgumentException e) {
       throw new CommandException(ExitCode.USAGE, String.valueOf(e.getMessage()), e);
     }

@@ -24,10 +24,15 @@ import picocli.CommandLine.Parameters;
     })
 public final class StoreCommand {
   private static void runOperation(
-      Invocation invocation, Membership.Operation operation, @Nullable String name, JsonOption json)
+      Invocation invocation,
+      Membership.Operation operation,
+      @Nullable String name,
+      boolean allowsRegionMajority,
+      JsonOption json)
       throws IOException {
     PitonClient client = invocation.getClient();
-    Membership membership = operation.sendRequest(client, client.getCaller(), name);
+    Membership membership =
+        operation.sendRequest(client, client.getCaller(), name, allowsRegionMajority);
     if (json.isEnabled()) {
       invocation.getStdout().printJson(membership);
     } else {
@@ -38,6 +43,9 @@ public final class StoreCommand {
                 TerminalText.escapeLine(voter)
                     + (voter.equals(membership.leader()) ? " (leader)" : ""));
       }
+      if (membership.layout() != null) {
+        invocation.getStderr().printLine(TerminalText.escapeLine(membership.layout()));
+      }
     }
   }
 
@@ -47,7 +55,7 @@ public final class StoreCommand {
 
     @Override
     public void run(Invocation invocation) throws IOException {
-      runOperation(invocation, Membership.Operation.LIST, null, json);
+      runOperation(invocation, Membership.Operation.LIST, null, false, json);
     }
   }
 
@@ -58,11 +66,13 @@ public final class StoreCommand {
         description = "A store that every store's configuration lists.")
     private String name;
 
+    @Mixin private RegionMajorityOption majority;
+
     @Mixin private JsonOption json;
 
     @Override
     public void run(Invocation invocation) throws IOException {
-      runOperation(invocation, Membership.Operation.ADD, name, json);
+      runOperation(invocation, Membership.Operation.ADD, name, majority.isAllowed, json);
     }
   }
 
@@ -71,11 +81,13 @@ public final class StoreCommand {
     @Parameters(paramLabel = "NAME", description = "A store other than the leader.")
     private String name;
 
+    @Mixin private RegionMajorityOption majority;
+
     @Mixin private JsonOption json;
 
     @Override
     public void run(Invocation invocation) throws IOException {
-      runOperation(invocation, Membership.Operation.REMOVE, name, json);
+      runOperation(invocation, Membership.Operation.REMOVE, name, majority.isAllowed, json);
       invocation
           .getStderr()
           .printLine(
@@ -97,7 +109,7 @@ public final class StoreCommand {
 
     @Override
     public void run(Invocation invocation) throws IOException {
-      runOperation(invocation, Membership.Operation.HANDOVER, name, json);
+      runOperation(invocation, Membership.Operation.HANDOVER, name, false, json);
     }
   }
 }

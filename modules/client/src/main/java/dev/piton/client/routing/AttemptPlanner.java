@@ -55,6 +55,12 @@ final class AttemptPlanner<E> {
   /** Such a call leaves an unresponsive node only after this. */
   private static final long LONG_CALL_WAIT_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /** Four hops, and the leader's window of entries, hold 4 MiB each. */
+  private static final long MAX_BUFFERED_BYTES = 20 << 20;
+
+  /** A share of 10 Mbit/s, when several stores of a region receive the same entries. */
+  private static final long MIN_DRAIN_BYTES_PER_SECOND = 256 << 10;
+
   private final Context<E> context;
   private final EndpointSelector<E> selector;
   private final Call call;
@@ -72,6 +78,7 @@ final class AttemptPlanner<E> {
   private long nextAttemptNanos;
   private long hedgeNanos;
   private long idleCheckNanos;
+  private Duration drainTime = Duration.ZERO;
   private boolean hasAttemptWithoutResponse;
   private boolean hasUnavailableResponse;
   private @Nullable PitonException lastError;
@@ -90,7 +97,17 @@ final class AttemptPlanner<E> {
     context.budget().recordCall();
   }
 
-  void restartTimeout(Duration timeout) {
+  /**
+   * The timeout counts from the end of an upload. The later hops may still hold its last bytes, and
+   * get the time to pass them over a thin link while the node responds to probes.
+   */
+  void recordUploadEnd(Duration timeout, long sizeBytes) {
+    drainTime =
+        Duration.ofSeconds(Math.min(sizeBytes, MAX_BUFFERED_BYTES) / MIN_DRAIN_BYTES_PER_SECOND);
+    restartTimeout(timeout.plus(drainTime));
+  }
+
+  private void restartTimeout(Duration timeout) {
     originNanos = context.clock().getAsLong();
     timeoutNanos = timeout.toNanos();
   }
@@ -284,8 +301,8 @@ final class AttemptPlanner<E> {
       return;
     }
     idleCheckNanos = getElapsedNanos() + FAILOVER_CHECK_NANOS;
-    long idleTimeoutNanos = timeoutNanos - call.extraTimeout().toNanos();
-    boolean isTimedOut = !pending.isEmpty() && !call.hasLargeBody();
+    long idleTimeoutNanos = timeoutNanos - call.extraTimeout().plus(drainTime).toNanos();
+    boolean isTimedOut = !pending.isEmpty() && (!call.hasLargeBody() || drainTime.isPositive());
     for (Map.Entry<E, Long> attempt : pending.entrySet()) {
       isTimedOut &=
           selector.checkIdleTimeout(attempt.getKey(), idleTimeoutNanos)

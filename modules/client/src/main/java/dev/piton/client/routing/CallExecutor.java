@@ -126,10 +126,10 @@ public final class CallExecutor {
   }
 
   private void startAttempt(Endpoint endpoint) throws InterruptedException {
-    pending.add(Attempt.start(endpoint, call, planner.getRemainingTime(), completions));
+    Attempt attempt = Attempt.start(endpoint, call, planner.getRemainingTime(), completions);
+    pending.add(attempt);
     if (call.bodyStream() != null) {
-      // The timeout counts from the end of an upload.
-      planner.restartTimeout(computeTimeout());
+      planner.recordUploadEnd(computeTimeout(), attempt.getStreamedBytes());
     }
   }
 

@@ -55,6 +55,7 @@ public final class EndpointHealth {
   private int requestedProbeCount;
   private long probeStartNanos;
   private long lastResponseNanos;
+  private long lastLatencyNanos;
   private long lastEjectionNanos;
   private long holdDownNanos = MIN_HOLD_DOWN_NANOS;
   private long holdDownEndNanos;
@@ -72,6 +73,11 @@ public final class EndpointHealth {
   }
 
   Status getStatus(long nowNanos) {
+    return getStatus(false, nowNanos);
+  }
+
+  /** {@code isWrite} is whether a follower would pass the call on to the leader. */
+  Status getStatus(boolean isWrite, long nowNanos) {
     if (lastProbe == ProbeResult.NO_RESPONSE || getProbeDelayNanos(nowNanos) > OVERDUE_NANOS) {
       return Status.UNRESPONSIVE;
     }
@@ -81,12 +87,12 @@ public final class EndpointHealth {
     if (isSuspect) {
       return Status.SUSPECT;
     }
-    // A follower passes reads of main and lands on to the leader, so it is never the faster path.
+    if (isSlow && !(isWrite && isLeader())) {
+      return Status.SLOW;
+    }
+    // Among stores that are equally near, the leader waits for no other to apply an entry.
     if (isLeader()) {
       return Status.HEALTHY;
-    }
-    if (isSlow) {
-      return Status.SLOW;
     }
     return nowNanos - holdDownEndNanos < 0 ? Status.RECOVERING : Status.HEALTHY;
   }
@@ -130,6 +136,11 @@ public final class EndpointHealth {
         : latencies.getHighest(MIN_SAMPLE_COUNT - 1);
   }
 
+  /** Returns whether the last probe was within {@code limitNanos}, but not yet the latency. */
+  boolean hasOutdatedLatency(long limitNanos) {
+    return isMeasured() && lastLatencyNanos < limitNanos && getLatencyNanos() >= limitNanos;
+  }
+
   void requestProbes(int probeCount) {
     requestedProbeCount = Math.max(requestedProbeCount, probeCount);
   }
@@ -159,6 +170,7 @@ public final class EndpointHealth {
     if (result != ProbeResult.NO_RESPONSE) {
       lastResponseNanos = nowNanos;
       latencies.addSample(latencyNanos);
+      lastLatencyNanos = latencyNanos;
     }
     return latencyNanos;
   }

@@ -75,7 +75,7 @@ final class EndpointSelector<E> {
 
   /** Returns the nodes in the order in which a call of {@code kind} tries them. */
   synchronized List<E> rankEndpoints(Call.Kind kind) {
-    List<Candidate<E>> ranked = rankCandidates();
+    List<Candidate<E>> ranked = rankCandidates(kind.mayWrite());
     int choiceCount = kind == Call.Kind.MAIN ? policy.mainReadChoiceCount : 1;
     for (int index = 1; index < Math.min(choiceCount, ranked.size()); index++) {
       Candidate<E> other = ranked.get(index);
@@ -92,10 +92,14 @@ final class EndpointSelector<E> {
   }
 
   private List<Candidate<E>> rankCandidates() {
+    return rankCandidates(false);
+  }
+
+  private List<Candidate<E>> rankCandidates(boolean isWrite) {
     long nowNanos = clock.getAsLong();
     List<Candidate<E>> candidates = new ArrayList<>(endpoints.size());
     endpoints.forEach((endpoint, health) -> {
-      Status status = health.getStatus(nowNanos);
+      Status status = health.getStatus(isWrite, nowNanos);
       candidates.add(
           new Candidate<>(endpoint, health, status, health.getTieBreaker(status, nowNanos)));
     });
@@ -207,6 +211,7 @@ final class EndpointSelector<E> {
             confirmSlowSample(health);
           }
         });
+    confirmFastSamples();
     return endpoints.values().stream().anyMatch(EndpointHealth::hasRequestedProbe);
   }
 
@@ -221,6 +226,20 @@ final class EndpointSelector<E> {
         && ranked.getFirst().health().equals(health)) {
       health.requestProbes(EndpointHealth.MIN_SAMPLE_COUNT - 1);
       ranked.get(1).health().requestProbes(EndpointHealth.MIN_SAMPLE_COUNT - 1);
+    }
+  }
+
+  /**
+   * An alternative gets one probe a second, so its latency can be that of a fault that has ended.
+   * While its last probe is clearly faster than the first node, the next one follows at once.
+   */
+  private void confirmFastSamples() {
+    EndpointHealth first = rankCandidates().getFirst().health();
+    if (policy.probing == Probing.WITH_CALLS && first.isMeasured()) {
+      long limitNanos = (first.getLatencyNanos() - SLOW_MARGIN_NANOS) * 16 / 17;
+      endpoints.values().stream()
+          .filter(health -> !health.equals(first) && health.hasOutdatedLatency(limitNanos))
+          .forEach(health -> health.requestProbes(1));
     }
   }
 

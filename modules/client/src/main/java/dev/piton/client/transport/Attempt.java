@@ -57,6 +57,7 @@ public final class Attempt extends InputStream {
   private volatile @Nullable Throwable failure;
   private Content.Chunk chunk = Content.Chunk.EMPTY;
   private long readTimeoutNanos;
+  private long streamedBytes;
   private @Nullable BooleanSupplier isReplaceable;
 
   public static Attempt start(
@@ -95,6 +96,11 @@ public final class Attempt extends InputStream {
 
   public Endpoint getEndpoint() {
     return endpoint;
+  }
+
+  /** Returns how much of the call's {@code bodyStream} was handed to the connection. */
+  public long getStreamedBytes() {
+    return streamedBytes;
   }
 
   private void sendRequest(Queue<Attempt> completions) {
@@ -146,6 +152,7 @@ public final class Attempt extends InputStream {
       while (byteCount > 0 && !isReported.get()) {
         byteCount = body.readNBytes(buffer, 0, buffer.length);
         writeChunk(content, buffer, byteCount, writeTimeout);
+        streamedBytes += byteCount;
       }
       isComplete = true;
     } catch (IOException e) {

@@ -56,6 +56,11 @@ public record Call(
       this.trafficClass = trafficClass;
       this.isHedged = isHedged;
     }
+
+    /** Returns whether such a call goes to the leader of the stores, and not to the nearest. */
+    public boolean mayWrite() {
+      return this == LAND || this == DRAFT_WRITE || this == BULK;
+    }
   }
 
   private static final int MAX_SMALL_BODY_BYTES = 256 << 10;

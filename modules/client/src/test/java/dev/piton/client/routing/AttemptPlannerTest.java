@@ -223,4 +223,19 @@ class AttemptPlannerTest {
       call.checkProgress();
     }
   }
+
+  @Test
+  void uploadGetsTimeToDrainOnlyWhileItsNodeRespondsToProbes() {
+    ScriptedClient central = new ScriptedClient(CENTRAL, "a");
+    AttemptPlanner<String> call = central.startCall(Call.Kind.BULK);
+    assertThat(call.pollAttempt()).isEqualTo("a");
+    call.recordUploadEnd(Duration.ofSeconds(8), 12 << 20);
+    central.advanceMillis(30_000);
+    call.checkProgress();
+
+    central.pauseNode("a");
+    central.advanceMillis(8500);
+
+    assertThatThrownBy(call::checkProgress).hasMessageContaining("no response");
+  }
 }

@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class EndpointSelectorTest {
   @Test
@@ -30,6 +32,44 @@ class EndpointSelectorTest {
     host.setLatency("a", 1);
     assertThat(host.advanceUntilStatus("a", Status.HEALTHY)).isLessThan(12_000);
     assertThat(host.rankNodes()).containsExactly("a", "b", "c");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-3000, 0, 500, 2000, 5000})
+  void hostLeavesASlowCacheForOneThatWasSlowAMomentAgo(int gapMillis) {
+    ScriptedClient host = new ScriptedClient(HOST, "a", "b");
+    host.setLatency("a", 50);
+    host.advanceMillis(10_000);
+    assertThat(host.rankNodes()).containsExactly("b", "a");
+
+    // With a negative gap, both are slow for a while.
+    host.setLatency(gapMillis < 0 ? "b" : "a", gapMillis < 0 ? 50 : 1);
+    host.advanceMillis(Math.abs(gapMillis));
+    host.setLatency("a", 1);
+    host.setLatency("b", 50);
+
+    assertThat(host.advanceUntil(() -> host.rankNodes().getFirst().equals("a"))).isLessThan(1500);
+  }
+
+  @Test
+  void centralCacheReadsFromTheNearestCurrentStoreAndWritesToTheLeader() {
+    ScriptedClient central = new ScriptedClient(RoutingPolicy.CENTRAL, "far", "leader", "near");
+    central.setResult("leader", ProbeResult.LEADER);
+    central.setLatency("far", 120);
+    central.setLatency("leader", 80);
+    central.advanceMillis(5000);
+
+    for (Call.Kind kind : List.of(Call.Kind.MAIN, Call.Kind.FETCH, Call.Kind.QUERY)) {
+      assertThat(central.selector.rankEndpoints(kind)).containsExactly("near", "leader", "far");
+    }
+    for (Call.Kind kind : List.of(Call.Kind.LAND, Call.Kind.DRAFT_WRITE, Call.Kind.BULK)) {
+      assertThat(central.selector.rankEndpoints(kind)).containsExactly("leader", "near", "far");
+    }
+    assertThat(central.selector.acquireFeedSource()).isEqualTo("near");
+
+    central.setResult("near", ProbeResult.ISOLATED);
+    central.advanceUntilStatus("near", Status.ISOLATED);
+    assertThat(central.selector.rankEndpoints(Call.Kind.MAIN)).startsWith("leader");
   }
 
   @Test

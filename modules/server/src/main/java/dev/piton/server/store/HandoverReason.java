@@ -76,6 +76,13 @@ enum HandoverReason {
         .toList();
   }
 
+  /** Returns whether {@code store} could lead without a reason to hand over again. */
+  static boolean isFitToLead(NodeStatus store) {
+    return store.ready()
+        && findReason(store).isEmpty()
+        && getLogStatus(store).peakLagMillis() < MAX_HEALTHY_PEAK_LAG.toMillis();
+  }
+
   private static LogStatus getLogStatus(NodeStatus store) {
     return requireNonNull(store.raft());
   }

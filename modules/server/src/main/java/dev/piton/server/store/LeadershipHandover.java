@@ -1,6 +1,7 @@
 package dev.piton.server.store;
 
 import dev.piton.api.Deadline;
+import dev.piton.consensus.LeaderPreference;
 import dev.piton.consensus.ReplicatedLog;
 import dev.piton.model.PitonException;
 import dev.piton.server.endpoint.NodeStatus;
@@ -15,8 +16,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Moves leadership away from a store that is stopping, or that has a {@link HandoverReason}.
- * Thread-safe.
+ * Moves leadership away from a store that is stopping, or that has a {@link HandoverReason}, and
+ * tells the log whether this store should receive it. Thread-safe.
  */
 public final class LeadershipHandover implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LeadershipHandover.class);
@@ -30,6 +31,7 @@ public final class LeadershipHandover implements AutoCloseable {
   private final Supplier<NodeStatus> statusSource;
   private final StorePeers peers;
   private final Thread monitor;
+  private volatile boolean isStopping;
 
   /** Only {@link #monitor} uses it. */
   private Deadline nextLagHandover = Deadline.after(Duration.ZERO);
@@ -43,7 +45,7 @@ public final class LeadershipHandover implements AutoCloseable {
   }
 
   /** Does nothing unless this store leads. A null {@code storeName} lets Raft choose. */
-  public void transferLeadership(@Nullable String storeName) throws InterruptedException {
+  private void transferLeadership(@Nullable String storeName) throws InterruptedException {
     if (statusSource.get().leader() && !peers.getNames().isEmpty()) {
       try {
         log.transferLeadership(storeName).get(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
@@ -58,6 +60,7 @@ public final class LeadershipHandover implements AutoCloseable {
       while (true) {
         Thread.sleep(CHECK_INTERVAL);
         NodeStatus status = statusSource.get();
+        log.setLeaderPreference(getPreference(status));
         HandoverReason reason = HandoverReason.findReason(status).orElse(null);
         if (reason != null && status.leader()) {
           transferToSuccessor(status, reason);
@@ -66,6 +69,20 @@ public final class LeadershipHandover implements AutoCloseable {
     } catch (InterruptedException | PitonException e) { // A status read reports an interrupt too.
       LOG.debug("the store is closing");
     }
+  }
+
+  private LeaderPreference getPreference(NodeStatus status) {
+    if (isStopping || !HandoverReason.isFitToLead(status)) {
+      return LeaderPreference.UNFIT;
+    }
+    return peers.isInLeaderRegion() ? LeaderPreference.PREFERRED : LeaderPreference.NORMAL;
+  }
+
+  /** Hands over if this store leads, and takes leadership from no other store afterwards. */
+  public void prepareShutdown() throws InterruptedException {
+    isStopping = true;
+    log.setLeaderPreference(LeaderPreference.UNFIT);
+    transferLeadership(null);
   }
 
   private void transferToSuccessor(NodeStatus status, HandoverReason reason)

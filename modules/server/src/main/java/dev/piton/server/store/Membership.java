@@ -1,5 +1,6 @@
 package dev.piton.server.store;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.piton.api.Caller;
 import dev.piton.client.PitonClient;
 import dev.piton.model.ErrorReason;
@@ -12,8 +13,9 @@ import org.jspecify.annotations.Nullable;
  * The stores that vote, as the leader knows them: the response of every {@link Operation}.
  *
  * @param version changes with each operation and each term
+ * @param layout the failures that the voters survive, in words; null from a leader of 0.6.0
  */
-public record Membership(String leader, List<String> voters, String version) {
+public record Membership(String leader, List<String> voters, String version, @Nullable String layout) {
   private static final int MAX_ATTEMPT_COUNT = 3;
 
   public Membership {
@@ -31,16 +33,25 @@ public record Membership(String leader, List<String> voters, String version) {
       return "/v1/stores/" + name().toLowerCase(Locale.ROOT);
     }
 
+    public Membership sendRequest(PitonClient client, Caller caller, @Nullable String storeName) {
+      return sendRequest(client, caller, storeName, false);
+    }
+
     /**
      * Runs the operation against the current version, so that no delayed copy of the request takes
      * effect later.
      *
      * @param storeName required by ADD and REMOVE
      */
-    public Membership sendRequest(PitonClient client, Caller caller, @Nullable String storeName) {
+    public Membership sendRequest(
+        PitonClient client,
+        Caller caller,
+        @Nullable String storeName,
+        boolean allowsRegionMajority) {
       for (int attemptCount = 1; ; attemptCount++) {
         try {
-          return forwardRequest(client, caller, new Request(storeName, null));
+          return forwardRequest(
+              client, caller, new Request(storeName, null, allowsRegionMajority ? true : null));
         } catch (PitonException e) {
           if (attemptCount == MAX_ATTEMPT_COUNT || e.getReason() != ErrorReason.STALE_VERSION) {
             throw e;
@@ -57,10 +68,19 @@ public record Membership(String leader, List<String> voters, String version) {
       Request versioned =
           this == LIST || request.expectedVersion() != null
               ? request
-              : new Request(request.name(), LIST.sendRequest(client, caller, null).version());
+              : new Request(
+                  request.name(),
+                  LIST.sendRequest(client, caller, null).version(),
+                  request.allowRegionMajority());
       return client.postJson(caller, getPath(), versioned, Membership.class);
     }
   }
 
-  record Request(@Nullable String name, @Nullable String expectedVersion) {}
+  /**
+   * @param allowRegionMajority omitted unless it is true, since a store of 0.6.0 rejects it
+   */
+  record Request(
+      @Nullable String name,
+      @Nullable String expectedVersion,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean allowRegionMajority) {}
 }

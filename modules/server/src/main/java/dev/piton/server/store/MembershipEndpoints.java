@@ -6,6 +6,7 @@ import dev.piton.api.Caller;
 import dev.piton.api.Deadline;
 import dev.piton.client.PitonClient;
 import dev.piton.config.NodeConfig;
+import dev.piton.config.StoreLayout;
 import dev.piton.consensus.ConsensusException;
 import dev.piton.consensus.LogStatus;
 import dev.piton.consensus.ReplicatedLog;
@@ -19,13 +20,17 @@ import dev.piton.server.http.Route;
 import dev.piton.store.Store;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -96,9 +101,11 @@ public final class MembershipEndpoints {
     if (operation != Membership.Operation.LIST
         && (hasCurrentVersion(request) || !isSatisfied(operation, request))) {
       requireCurrentVersion(request);
-      awaitChange(startChange(operation, request, prepareChange(operation, request.name())));
+      awaitChange(startChange(operation, request, prepareChange(operation, request)));
     }
-    return new Membership(getLeaderId(), listVoterNames(), formatVersion());
+    List<String> voters = listVoterNames();
+    return new Membership(
+        getLeaderId(), voters, formatVersion(), peers.getLayout(voters).describeTolerance());
   }
 
   private String formatTermPrefix() {
@@ -148,14 +155,17 @@ public final class MembershipEndpoints {
    * Checks the preconditions. A rejection is final, so it also invalidates copies of the request.
    */
   private Supplier<CompletableFuture<Void>> prepareChange(
-      Membership.Operation operation, @Nullable String name) {
+      Membership.Operation operation, Membership.Request request) {
+    String name = request.name();
     ReplicatedLog log = store.getLog();
     try {
       if (operation == Membership.Operation.ADD) {
         Voter voter = requireAddable(peers.getConfiguredVoter(requireName(name)));
+        checkLayout(request, voters -> voters.add(voter.nodeId()));
         return () -> log.addVoter(voter);
       } else if (operation == Membership.Operation.REMOVE) {
         String voterName = requireRemovable(requireKnownStore(requireName(name)));
+        checkLayout(request, voters -> voters.remove(voterName));
         return () -> log.removeVoter(voterName);
       }
       String successorName = name == null ? null : requireKnownStore(name);
@@ -165,6 +175,16 @@ public final class MembershipEndpoints {
         operationCount.incrementAndGet();
       }
       throw e;
+    }
+  }
+
+  private void checkLayout(Membership.Request request, Consumer<Set<String>> change) {
+    Set<String> voters = new HashSet<>(listVoterNames());
+    StoreLayout previous = peers.getLayout(voters);
+    change.accept(voters);
+    Optional<String> regression = peers.getLayout(voters).findRegression(previous);
+    if (regression.isPresent() && !Boolean.TRUE.equals(request.allowRegionMajority())) {
+      throw PitonException.invalidRequest(regression.get());
     }
   }
 

@@ -7,15 +7,18 @@ import dev.piton.client.HttpTransport;
 import dev.piton.client.PitonClient;
 import dev.piton.client.routing.RoutingPolicy;
 import dev.piton.config.NodeConfig;
+import dev.piton.config.StoreLayout;
 import dev.piton.consensus.Voter;
 import dev.piton.model.PitonException;
 import dev.piton.server.endpoint.NodeStatus;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -77,6 +80,21 @@ public final class StorePeers implements AutoCloseable {
             PitonException.invalidRequest(
                 "store=%s is not in the configuration of store=%s"
                     .formatted(PitonException.quoteValue(name), config.name())));
+  }
+
+  /** Returns the layout of {@code voterNames} by this store's configuration. */
+  StoreLayout getLayout(Collection<String> voterNames) {
+    Map<String, Integer> regions = new HashMap<>();
+    config.getRaft().stores().forEach(peer -> regions.put(peer.name(), peer.region()));
+    return new StoreLayout(
+        voterNames.stream()
+            .map(name -> regions.getOrDefault(name, StoreLayout.UNKNOWN_REGION))
+            .toList());
+  }
+
+  boolean isInLeaderRegion() {
+    NodeConfig current = config;
+    return Objects.equals(current.getRaft().leaderRegion(), current.region());
   }
 
   /** Like {@link #getClient}, but an unknown name is the operator's mistake. */

@@ -73,10 +73,11 @@ record ClusterWiring(
   }
 
   private NodeConfig.StorePeer routePeer(Endpoint from, NodeConfig.StorePeer peer) {
-    Endpoint to = new Endpoint(peer.name(), 0);
+    Endpoint to = new Endpoint(peer.name(), peer.region());
     HostPort raftAddress =
         new HostPort(peer.raftAddress().host(), routePort(from, to, peer.raftAddress().port()));
-    return new NodeConfig.StorePeer(peer.name(), raftAddress, routeUrl(from, to, peer.url()));
+    return new NodeConfig.StorePeer(
+        peer.name(), raftAddress, routeUrl(from, to, peer.url()), peer.region());
   }
 
   private URI routeUrl(Endpoint from, Endpoint to, URI url) {

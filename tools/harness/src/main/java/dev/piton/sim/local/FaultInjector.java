@@ -203,8 +203,11 @@ final class FaultInjector implements AutoCloseable {
       }
       case KILL, WIPE, ROLLBACK, CORRUPT -> {
         Tasks.runAll(subjects, FaultSubject::kill);
-        // Region 0 holds every store, and nothing survives the loss of all their disks.
-        boolean sparesStores = fault.target().kind() == FaultTarget.Kind.REGION;
+        // Only a minority of the stores may lose their disks.
+        boolean sparesStores =
+            fault.target().kind() == FaultTarget.Kind.REGION
+                && 2 * membership.getInitialVoters().stream().filter(subjects::contains).count()
+                    >= membership.getInitialVoters().size();
         yield () ->
             Tasks.runAll(
                 subjects,

@@ -149,13 +149,14 @@ public final class LocalSimulation {
             .max()
             .orElse(0);
     return new ClusterShape(
-        options.storeCount() + spareCount,
-        options.centralCount(),
-        TraceEvent.REGION_COUNT,
-        options.cachesPerRegion(),
-        Math.ceilDiv(hostCount, TraceEvent.REGION_COUNT),
-        ClusterShape.DEFAULT_HOST_HEAP_BYTES,
-        heapBytes);
+            options.storeCount() + spareCount,
+            options.centralCount(),
+            TraceEvent.REGION_COUNT,
+            options.cachesPerRegion(),
+            Math.ceilDiv(hostCount, TraceEvent.REGION_COUNT),
+            ClusterShape.DEFAULT_HOST_HEAP_BYTES,
+            heapBytes)
+        .withStoreRegions(options.storeRegionCount(), options.leaderRegion());
   }
 
   private void runCluster(ClusterWiring wiring, HistoryWriter history, String branch)
@@ -171,10 +172,11 @@ public final class LocalSimulation {
     setup.put("machine", MachineResources.describeMachine());
     setup.put(
         "cluster",
-        "%d stores, %d central caches, 3 regions of %d caches, %s; TLS and fsync on"
+        "%d stores and %d central caches in %d regions, 3 regions of %d caches, %s; TLS and fsync on"
             .formatted(
                 options.storeCount(),
                 options.centralCount(),
+                options.storeRegionCount(),
                 options.cachesPerRegion(),
                 options.delays().describeDelays()));
     try (PitonClient stores = PitonClient.connect(fixture.listStoreUrls(), cluster.getToken());

@@ -1,8 +1,10 @@
 package dev.piton.sim.local;
 
 import dev.piton.model.PitonException;
+import dev.piton.sim.OptionRanges;
 import dev.piton.sim.network.RegionDelays;
 import dev.piton.sim.run.JobMode;
+import dev.piton.sim.trace.TraceEvent;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,8 @@ public record SimulationOptions(
     int storeCount,
     int centralCount,
     int cachesPerRegion,
+    int storeRegionCount,
+    @Nullable Integer leaderRegion,
     RegionDelays delays,
     boolean observesMain,
     Duration warmUp,
@@ -34,6 +38,11 @@ public record SimulationOptions(
     @Nullable Long hostCacheBytes,
     @Nullable Duration maxRateP99) {
   public SimulationOptions {
+    OptionRanges.checkRange(
+        "store-regions", storeRegionCount, 1, Math.min(storeCount, TraceEvent.REGION_COUNT));
+    if (leaderRegion != null) {
+      OptionRanges.checkRange("leader-region", leaderRegion, 0, storeRegionCount - 1);
+    }
     if (maxRateP99 != null && !maxRateP99.isPositive()) {
       throw PitonException.invalidRequest(
           "max-rate-p99=" + maxRateP99.toMillis() + " is not positive");

@@ -170,7 +170,7 @@ final class StoreMembership {
           return client.postJson(
               client.getCaller(),
               "/v1/stores/" + operation,
-              Map.of("name", store.getName()),
+              Map.of("name", store.getName(), "allow_region_majority", true),
               Map.class);
         } catch (PitonException e) {
           throw expectsRefusal

@@ -7,7 +7,8 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * The one-way delays between region 0, which holds the stores, and the other regions.
+ * The one-way delays between regions. Between regions 1 and 2, each has the sender's upstream
+ * delay.
  *
  * @param asymmetricPaths by region; any other region has half of {@code roundTrip} in each
  *     direction

@@ -68,6 +68,8 @@ public final class DemoCommand implements Subcommand {
               3,
               1,
               1,
+              1,
+              null,
               RegionDelays.ofRoundTrip(ROUND_TRIP),
               false,
               WARM_UP,

@@ -70,7 +70,7 @@ final class RunCommand implements Subcommand {
       paramLabel = "REGION=UP/DOWN",
       split = ",",
       description =
-          "Replaces --round-trip for region 1 or 2: the milliseconds toward the stores and back, such as 1=30/50.")
+          "Replaces --round-trip for region 1 or 2: the milliseconds toward region 0 and back, such as 1=30/50.")
   Map<Integer, String> oneWayDelays = new HashMap<>();
 
   @Option(
@@ -82,8 +82,23 @@ final class RunCommand implements Subcommand {
   @Option(names = "--stores", paramLabel = "N", description = "Default: 5, or 3 below 8 cores.")
   int storeCount = IS_LARGE_MACHINE ? 5 : 3;
 
-  @Option(names = "--centrals", paramLabel = "N", description = "Default: 2, or 1 below 8 cores.")
-  int centralCount = IS_LARGE_MACHINE ? 2 : 1;
+  @Option(
+      names = "--centrals",
+      paramLabel = "N",
+      description = "Default: 2, or 1 below 8 cores; at least one for each of --store-regions.")
+  @Nullable Integer centralCount;
+
+  @Option(
+      names = "--store-regions",
+      paramLabel = "N",
+      description = "Spread the stores and central caches over N regions (default: 1).")
+  int storeRegionCount = 1;
+
+  @Option(
+      names = "--leader-region",
+      paramLabel = "R",
+      description = "The region in which the leader should run.")
+  @Nullable Integer leaderRegion;
 
   @Option(
       names = "--region-caches",
@@ -140,8 +155,11 @@ final class RunCommand implements Subcommand {
               historyFile,
               work.path(),
               storeCount,
-              centralCount,
+              Objects.requireNonNullElse(
+                  centralCount, Math.max(storeRegionCount, IS_LARGE_MACHINE ? 2 : 1)),
               cachesPerRegion,
+              storeRegionCount,
+              leaderRegion,
               parseDelays(),
               observesMain,
               Duration.ofSeconds(warmUpSeconds),
