@@ -1,5 +1,6 @@
 package dev.piton.consensus.jraft;
 
+import dev.piton.consensus.jraft.workaround.ElectionTimeout;
 import static java.util.Objects.requireNonNull;
 
 import com.alipay.sofa.jraft.NodeManager;
@@ -46,6 +47,7 @@ final class RaftNode implements GatedReplica {
   final String nodeId;
   final NodeImpl node;
   final Elections elections;
+ final ElectionTimeout electionTimeout;
   final ReadStalls readStalls = new ReadStalls();
   private final CompactionBarrier compactionBarrier = new CompactionBarrier();
   final DivergenceDetector divergence;
@@ -67,7 +69,8 @@ final class RaftNode implements GatedReplica {
     this.storage = storage;
     this.machine = machine;
     divergence = new DivergenceDetector(machine.getStateHistory());
-    elections = new Elections(nodeId, electionTimeout, System::nanoTime);
+    this.electionTimeout = new ElectionTimeout(electionTimeout);
+ elections = new Elections(nodeId, electionTimeout, System::nanoTime);
     node = new NodeImpl("piton-" + GROUP_COUNT.incrementAndGet(), PeerIds.toPeerId(nodeId));
     nodeLock = new NodeLock(node);
   }

@@ -36,7 +36,7 @@ final class RaftNodeOptions extends NodeOptions {
       CommitNotifier commitNotifier,
       RaftNode node) {
     this.elections = node.elections;
-    electionTimeout = new ElectionTimeout(options.electionTimeout());
+    electionTimeout = node.electionTimeout;
     this.client = client;
     this.commitNotifier = commitNotifier;
     setInitialConf(

@@ -1,5 +1,6 @@
 package dev.piton.consensus.jraft;
 
+import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.PeerId;
@@ -50,8 +51,9 @@ final class RaftRequestHandler implements RequestHandler {
   /** A vote either precedes a probe's response, which then shows its term, or obeys its fence. */
   private final Object voteLock = new Object();
 
-  RaftRequestHandler(
-      RaftNode raftNode,
+  private volatile long lastAppendNanos = System.nanoTime();
+
+ RaftRequestHandler(RaftNode raftNode,
       RecoveryGate gate,
       ReplicaStorage storage,
       Lifecycle lifecycle,
@@ -86,7 +88,8 @@ final class RaftRequestHandler implements RequestHandler {
       case TIMEOUT_NOW -> {
         checkAvailable(gate.isOpen(), "is catching up");
         var request = TimeoutNowRequest.parseFrom(body);
-        yield callNode(done -> node.handleTimeoutNowRequest(request, done));
+        raftNode.electionTimeout.recordHandover(request.getTerm() + 1);
+ yield callNode(done -> node.handleTimeoutNowRequest(request, done));
       }
       case READ_INDEX -> handleReadIndex(ReadIndexRequest.parseFrom(body));
       case READ_REPORT -> {
@@ -122,7 +125,8 @@ final class RaftRequestHandler implements RequestHandler {
       throw error;
     }
     if (request.getTerm() >= storage.term.getTerm()) {
-      raftNode.recordLeaderCommit(request.getCommittedIndex());
+      lastAppendNanos = System.nanoTime();
+ raftNode.recordLeaderCommit(request.getCommittedIndex());
     }
     AppendEntriesRequest uncovered = CoveredAppends.dropCoveredEntries(request, snapshot);
     checkAvailable(
@@ -172,6 +176,11 @@ final class RaftRequestHandler implements RequestHandler {
   }
 
   private Message castVote(RequestVoteRequest request) {
+    // No pre-vote succeeds while the leader is heard, so the leader has asked for this election.
+    if (node.getNodeState() == State.STATE_TRANSFERRING
+        || System.nanoTime() - lastAppendNanos < raftNode.electionTimeout.getMillis() * 1_000_000L) {
+      raftNode.electionTimeout.recordHandover(request.getTerm());
+    }
     boolean granted = false;
     raftNode.elections.startVote();
     try {

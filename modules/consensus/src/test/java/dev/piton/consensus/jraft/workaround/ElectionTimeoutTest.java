@@ -37,4 +37,15 @@ class ElectionTimeoutTest {
       nowNanos += Duration.ofMillis(100).toNanos();
     }
   }
+
+  @Test
+  void handoversLeaveTheTimeoutUnchanged() {
+    var unchanged = new ElectionTimeout(Duration.ofMillis(500));
+    for (long term = 1; term < 20; term++) {
+      unchanged.recordHandover(term);
+      unchanged.recordTerm(term, term);
+    }
+
+    assertThat(unchanged.getMillis()).isEqualTo(500);
+  }
 }
