@@ -13,14 +13,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * A read of main, with what its caller will read at the tip. A cache uses {@code reads} to overlap
  * those reads with the wait for main; they never change the tip of the response.
- *
- * @param horizon a cache's bound for local reads; null from any other caller
- * @param isPoll whether a host sends it only for a sample of the leader's clock
  */
-public record MainRequest(List<Read> reads, @Nullable Horizon horizon, boolean isPoll) {
+public record MainRequest(List<Read> reads) {
   public static final int MAX_READ_COUNT = 16;
   public static final MainRequest TIP_ONLY = new MainRequest(List.of());
-  public static final MainRequest POLL = new MainRequest(List.of(), null, true);
   public static final int MAX_PATH_COUNT = 64;
 
   private static final List<Kind> KINDS_BY_WIRE_CODE =
@@ -53,14 +49,6 @@ public record MainRequest(List<Read> reads, @Nullable Horizon horizon, boolean i
     reads = List.copyOf(reads);
   }
 
-  public MainRequest(List<Read> reads) {
-    this(reads, null, false);
-  }
-
-  public MainRequest withHorizon(@Nullable Horizon newHorizon) {
-    return new MainRequest(reads, newHorizon, isPoll);
-  }
-
   /** Asks for one file and the trees above it in the bundle. */
   public static MainRequest ofFile(RepositoryPath path) {
     return of(Kind.BUNDLE, List.of(path));
@@ -84,7 +72,7 @@ public record MainRequest(List<Read> reads, @Nullable Horizon horizon, boolean i
     return reads.stream().filter(read -> read.kind() == Kind.BUNDLE).toList();
   }
 
-  /** The kinds and the horizon come last and are omitted if release 0.1.0 needs neither. */
+  /** The kinds come last, and are omitted if all are {@link Kind#BUNDLE}. */
   public void writeTo(Encoder encoder) {
     encoder.writeList(
         reads,
@@ -92,11 +80,8 @@ public record MainRequest(List<Read> reads, @Nullable Horizon horizon, boolean i
             output
                 .writeOptional(read.base(), (id, idOutput) -> idOutput.writeDigest(id.digest()))
                 .writeList(read.paths(), (path, pathOutput) -> pathOutput.writePath(path)));
-    if (listBundleReads().size() < reads.size() || horizon != null) {
+    if (listBundleReads().size() < reads.size()) {
       reads.forEach(read -> encoder.writeByte(KINDS_BY_WIRE_CODE.indexOf(read.kind())));
-    }
-    if (horizon != null) {
-      horizon.writeTo(encoder);
     }
   }
 
@@ -118,8 +103,7 @@ public record MainRequest(List<Read> reads, @Nullable Horizon horizon, boolean i
       Decoder.check(code < KINDS_BY_WIRE_CODE.size(), "a read of main has an unknown kind");
       readsWithKinds.add(new Read(KINDS_BY_WIRE_CODE.get(code), read.paths(), read.base()));
     }
-    return new MainRequest(
-        readsWithKinds, decoder.hasRemaining() ? Horizon.readFrom(decoder) : null, false);
+    return new MainRequest(readsWithKinds);
   }
 
   private static List<RepositoryPath> readPaths(Decoder decoder) {

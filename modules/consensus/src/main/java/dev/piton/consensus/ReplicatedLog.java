@@ -107,6 +107,11 @@ public interface ReplicatedLog extends AutoCloseable {
    */
   CompletableFuture<Void> transferLeadership(@Nullable String nodeId);
 
+  /** Returns the time in which a quorum responds to this replica; zero while that is unknown. */
+  default Duration getQuorumRoundTrip() {
+    return Duration.ZERO;
+  }
+
   /**
    * Tells leaders whether to hand over to this replica, when their network is bad or they are not
    * preferred. It is {@link LeaderPreference#UNFIT} at the start.

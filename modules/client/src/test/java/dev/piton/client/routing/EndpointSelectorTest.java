@@ -54,9 +54,8 @@ class EndpointSelectorTest {
   @Test
   void centralCacheReadsFromTheNearestCurrentStoreAndWritesToTheLeader() {
     ScriptedClient central = new ScriptedClient(RoutingPolicy.CENTRAL, "far", "leader", "near");
-    central.setResult("leader", ProbeResult.LEADER);
     central.setLatency("far", 120);
-    central.setLatency("leader", 80);
+ central.setBehavior("leader", ProbeResult.LEADER, 80);
     central.advanceMillis(5000);
 
     for (Call.Kind kind : List.of(Call.Kind.MAIN, Call.Kind.FETCH, Call.Kind.QUERY)) {

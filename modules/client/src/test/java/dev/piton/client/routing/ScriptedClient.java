@@ -57,7 +57,11 @@ final class ScriptedClient {
     behaviors.put(node, new Behavior(result, 1));
   }
 
-  void pauseNode(String node) {
+  void setBehavior(String node, ProbeResult result, long latencyMillis) {
+ behaviors.put(node, new Behavior(result, latencyMillis));
+}
+
+ void pauseNode(String node) {
     setLatency(node, Long.MAX_VALUE);
   }
 

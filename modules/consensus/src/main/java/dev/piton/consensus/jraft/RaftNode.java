@@ -1,6 +1,5 @@
 package dev.piton.consensus.jraft;
 
-import dev.piton.consensus.jraft.workaround.ElectionTimeout;
 import static java.util.Objects.requireNonNull;
 
 import com.alipay.sofa.jraft.NodeManager;
@@ -15,6 +14,7 @@ import dev.piton.consensus.ReplicatedStateMachine;
 import dev.piton.consensus.Voter;
 import dev.piton.consensus.jraft.workaround.CommitState;
 import dev.piton.consensus.jraft.workaround.CompactionBarrier;
+import dev.piton.consensus.jraft.workaround.ElectionTimeout;
 import dev.piton.consensus.jraft.workaround.Elections;
 import dev.piton.consensus.jraft.workaround.ForgedRequests;
 import dev.piton.consensus.jraft.workaround.NodeLock;
@@ -47,7 +47,7 @@ final class RaftNode implements GatedReplica {
   final String nodeId;
   final NodeImpl node;
   final Elections elections;
- final ElectionTimeout electionTimeout;
+  final ElectionTimeout electionTimeout;
   final ReadStalls readStalls = new ReadStalls();
   private final CompactionBarrier compactionBarrier = new CompactionBarrier();
   final DivergenceDetector divergence;
@@ -70,7 +70,7 @@ final class RaftNode implements GatedReplica {
     this.machine = machine;
     divergence = new DivergenceDetector(machine.getStateHistory());
     this.electionTimeout = new ElectionTimeout(electionTimeout);
- elections = new Elections(nodeId, electionTimeout, System::nanoTime);
+    elections = new Elections(nodeId, electionTimeout, System::nanoTime);
     node = new NodeImpl("piton-" + GROUP_COUNT.incrementAndGet(), PeerIds.toPeerId(nodeId));
     nodeLock = new NodeLock(node);
   }

@@ -1,8 +1,8 @@
 package dev.piton.consensus.jraft;
 
-import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.rpc.Connection;
 import com.alipay.sofa.jraft.rpc.RpcContext;
@@ -25,6 +25,7 @@ import dev.piton.consensus.jraft.workaround.MemoryLog;
 import dev.piton.consensus.jraft.workaround.VoteRules;
 import dev.piton.consensus.recovery.RecoveryGate;
 import dev.piton.consensus.storage.LogPosition;
+import dev.piton.consensus.storage.RecordCodec;
 import dev.piton.consensus.storage.ReplicaStorage;
 import dev.piton.consensus.storage.SnapshotRequest;
 import dev.piton.consensus.transport.MessageType;
@@ -46,6 +47,8 @@ final class RaftRequestHandler implements RequestHandler {
   private final MemoryLog memoryLog;
   private final BooleanSupplier acceptsEntries;
   private final VoterNetwork network;
+  private final SnapshotSources sources;
+  private final SnapshotOffers offers;
   private final ReplicatedStateMachine machine;
 
   /** A vote either precedes a probe's response, which then shows its term, or obeys its fence. */
@@ -53,16 +56,21 @@ final class RaftRequestHandler implements RequestHandler {
 
   private volatile long lastAppendNanos = System.nanoTime();
 
- RaftRequestHandler(RaftNode raftNode,
+  RaftRequestHandler(
+      RaftNode raftNode,
       RecoveryGate gate,
       ReplicaStorage storage,
       Lifecycle lifecycle,
       BooleanSupplier acceptsEntries,
       VoterNetwork network,
+      SnapshotSources sources,
+      SnapshotOffers offers,
       ReplicatedStateMachine machine) {
     this.machine = machine;
     this.acceptsEntries = acceptsEntries;
     this.network = network;
+    this.sources = sources;
+    this.offers = offers;
     this.raftNode = raftNode;
     this.node = raftNode.node;
     this.gate = gate;
@@ -89,12 +97,17 @@ final class RaftRequestHandler implements RequestHandler {
         checkAvailable(gate.isOpen(), "is catching up");
         var request = TimeoutNowRequest.parseFrom(body);
         raftNode.electionTimeout.recordHandover(request.getTerm() + 1);
- yield callNode(done -> node.handleTimeoutNowRequest(request, done));
+        yield callNode(done -> node.handleTimeoutNowRequest(request, done));
       }
       case READ_INDEX -> handleReadIndex(ReadIndexRequest.parseFrom(body));
       case READ_REPORT -> {
         checkAvailable(gate.isOpen(), "is catching up");
         yield CompletableFuture.completedFuture(network.encodeReport());
+      }
+      case OFFER_SNAPSHOT -> {
+        checkAvailable(gate.isOpen(), "is catching up");
+        yield CompletableFuture.completedFuture(
+            offers.offerSnapshot(RecordCodec.openInput(body).readLong()));
       }
       case INSTALL_SNAPSHOT -> installSnapshot(InstallSnapshotRequest.parseFrom(body));
       case READ_SNAPSHOT -> CompletableFuture.completedFuture(readSnapshot(body));
@@ -126,7 +139,7 @@ final class RaftRequestHandler implements RequestHandler {
     }
     if (request.getTerm() >= storage.term.getTerm()) {
       lastAppendNanos = System.nanoTime();
- raftNode.recordLeaderCommit(request.getCommittedIndex());
+      raftNode.recordLeaderCommit(request.getCommittedIndex());
     }
     AppendEntriesRequest uncovered = CoveredAppends.dropCoveredEntries(request, snapshot);
     checkAvailable(
@@ -178,7 +191,8 @@ final class RaftRequestHandler implements RequestHandler {
   private Message castVote(RequestVoteRequest request) {
     // No pre-vote succeeds while the leader is heard, so the leader has asked for this election.
     if (node.getNodeState() == State.STATE_TRANSFERRING
-        || System.nanoTime() - lastAppendNanos < raftNode.electionTimeout.getMillis() * 1_000_000L) {
+        || System.nanoTime() - lastAppendNanos
+            < raftNode.electionTimeout.getMillis() * 1_000_000L) {
       raftNode.electionTimeout.recordHandover(request.getTerm());
     }
     boolean granted = false;
@@ -218,18 +232,17 @@ final class RaftRequestHandler implements RequestHandler {
 
   /** SOFAJRaft blocks the calling thread for the whole download. */
   private CompletableFuture<byte[]> installSnapshot(InstallSnapshotRequest request) {
-    InstallSnapshotRequest addressed =
-        request.toBuilder()
-            .setUri(RaftSnapshotStorage.createDownloadUri(request.getServerId(), request.getUri()))
-            .build();
-    return CompletableFuture.completedFuture(addressed)
+    return CompletableFuture.completedFuture(request)
         .thenComposeAsync(
-            install -> callNode(done -> node.handleInstallSnapshot(install, done)),
-            task -> Thread.ofPlatform().daemon().name("raft-snapshot-install").start(task));
+            install ->
+                callNode(done -> node.handleInstallSnapshot(sources.addressRequest(install), done)),
+            task -> Thread.ofPlatform().daemon().name("raft-snapshot-install").start(task))
+        .whenComplete((_, error) -> sources.recordInstall(error == null));
   }
 
   private byte[] readSnapshot(byte[] body) throws IOException {
     SnapshotRequest request = SnapshotRequest.decode(body);
+    offers.recordRead(request.snapshotIndex());
     // The verification of a whole file may take long on a healthy disk.
     try (var _ = request.offset() < 0 ? null : raftNode.readStalls.startRead()) {
       return request.readResponse(storage.snapshots);

@@ -1,6 +1,5 @@
 package dev.piton.consensus.jraft;
 
-import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.option.SnapshotCopierOptions;
 import com.alipay.sofa.jraft.storage.SnapshotStorage;
@@ -36,8 +35,8 @@ final class RaftSnapshotStorage implements SnapshotStorage {
   }
 
   /** Returns the URI that {@link #startToCopyFrom} parses. */
-  static String createDownloadUri(String leaderPeerId, String snapshotIndex) {
-    return PeerId.parsePeer(leaderPeerId).getIp() + "/" + snapshotIndex;
+  static String createDownloadUri(String sourceId, long snapshotIndex) {
+    return sourceId + "/" + snapshotIndex;
   }
 
   @Override
@@ -86,27 +85,27 @@ final class RaftSnapshotStorage implements SnapshotStorage {
   }
 
   private final class Copier extends SnapshotCopier {
-    private final String leaderId;
+    private final String sourceId;
     private final long snapshotIndex;
     private final SnapshotDownload download;
     private final Thread thread;
 
-    Copier(String leaderId, long snapshotIndex) {
-      this.leaderId = leaderId;
+    Copier(String sourceId, long snapshotIndex) {
+      this.sourceId = sourceId;
       this.snapshotIndex = snapshotIndex;
       download =
           new SnapshotDownload(
               store,
               snapshotIndex,
               request ->
-                  client.callPeer(leaderId, MessageType.READ_SNAPSHOT, request, CHUNK_TIMEOUT));
+                  client.callPeer(sourceId, MessageType.READ_SNAPSHOT, request, CHUNK_TIMEOUT));
       thread =
           Thread.ofPlatform().daemon().name("raft-snapshot-download").unstarted(this::runDownload);
     }
 
     /** The status depends on this method alone, so a published snapshot is always loaded. */
     private void runDownload() {
-      LOG.info("downloading snapshotIndex={} from leaderId={}", snapshotIndex, leaderId);
+      LOG.info("downloading snapshotIndex={} from sourceId={}", snapshotIndex, sourceId);
       try {
         download.run(log);
       } catch (IOException | RuntimeException e) {

@@ -63,6 +63,7 @@ public final class Replica implements ReplicatedLog {
   private final CommitLag lag = new CommitLag();
   private final Proposals proposals;
   private final VoterNetwork network;
+  private final SnapshotOffers offers;
   private final PendingReadIndexes reads;
   private final Administration administration;
   private final Thread gateThread;
@@ -169,6 +170,7 @@ public final class Replica implements ReplicatedLog {
     raftNode.setConfiguredStores(options.voters());
     client.suspendLeadershipWhile(raftNode.readStalls::hasStalledRead);
     proposals = new Proposals(lifecycle);
+    offers = new SnapshotOffers(storage.snapshots, () -> isSnapshotRequested = true);
     network = new VoterNetwork(raftNode, storage, client);
     reads = new PendingReadIndexes(lifecycle, raftNode, network);
     gate = new RecoveryGate(options, raftNode, client, raftNode.divergence);
@@ -196,7 +198,15 @@ public final class Replica implements ReplicatedLog {
     raftNode.getCommitState().addApplyListener(reads::completeAppliedReads);
     server.start(
         new RaftRequestHandler(
-            raftNode, gate, storage, lifecycle, this::acceptsEntries, network, machine));
+            raftNode,
+            gate,
+            storage,
+            lifecycle,
+            this::acceptsEntries,
+            network,
+            new SnapshotSources(options.nodeId(), storage, client),
+            offers,
+            machine));
     gateThread.start();
     // Each has a thread, since the later two wait for locks that the library holds during disk I/O.
     scheduleMaintenance(() -> {
@@ -244,6 +254,7 @@ public final class Replica implements ReplicatedLog {
   private void checkProgress() {
     if (!lifecycle.isStopped()) {
       startSnapshotIfDue();
+      offers.expireOffers();
       backlog.checkBacklog();
       recordCompleteState();
       checkDivergence();
@@ -435,6 +446,11 @@ public final class Replica implements ReplicatedLog {
   @Override
   public CompletableFuture<Void> transferLeadership(@Nullable String nodeId) {
     return administration.transferLeadership(nodeId);
+  }
+
+  @Override
+  public Duration getQuorumRoundTrip() {
+    return network.getQuorumRoundTrip();
   }
 
   @Override

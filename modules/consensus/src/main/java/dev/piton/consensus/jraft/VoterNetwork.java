@@ -9,6 +9,7 @@ import dev.piton.consensus.quorum.RoundTrips;
 import dev.piton.consensus.quorum.VoterReport;
 import dev.piton.consensus.storage.ReplicaStorage;
 import dev.piton.consensus.transport.TransportClient;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -59,6 +60,11 @@ final class VoterNetwork {
 
   void setPreference(LeaderPreference newPreference) {
     preference = newPreference;
+  }
+
+  Duration getQuorumRoundTrip() {
+    long nanos = roundTrips.getQuorumNanos();
+    return Duration.ofNanos(nanos == RoundTrips.UNREACHABLE_NANOS ? 0 : nanos);
   }
 
   /** The gate must be open. */

@@ -1,15 +1,21 @@
 package dev.piton.consensus.quorum;
 
+import dev.piton.consensus.LeaderPreference;
 import dev.piton.consensus.transport.MessageType;
 import dev.piton.consensus.transport.TransportClient;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 
-/** Asks peers for their reports. Thread-safe, and never blocks. */
+/** Asks peers for their reports. Thread-safe. */
 public record ReportClient(TransportClient client) {
   static final Duration TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration MIN_DISTANCE = Duration.ofMillis(20);
   private static final byte[] NO_BODY = {};
 
   /** Fails at once for a peer that is not known to accept the request. */
@@ -23,6 +29,30 @@ public record ReportClient(TransportClient client) {
             throw new UncheckedIOException(e);
           }
         });
+  }
+
+  /**
+   * Returns a fit peer that responds in under half of the time of {@code leaderId}, and clearly
+   * sooner. Of several it is the first by name, so that a repeated search finds the same.
+   */
+  public Optional<String> findNearPeer(Collection<String> peerIds, String leaderId) {
+    long startNanos = System.nanoTime();
+    Map<String, Long> roundTripNanos = new ConcurrentSkipListMap<>();
+    for (String peerId : peerIds) {
+      var _ =
+          requestReport(peerId)
+              .thenAccept(report -> {
+                if (report.preference() != LeaderPreference.UNFIT) {
+                  roundTripNanos.put(peerId, System.nanoTime() - startNanos);
+                }
+              });
+    }
+    long leaderNanos =
+        requestReport(leaderId).handle((_, _) -> System.nanoTime() - startNanos).join();
+    return roundTripNanos.entrySet().stream()
+        .filter(peer -> 2 * peer.getValue() + MIN_DISTANCE.toNanos() < leaderNanos)
+        .map(Map.Entry::getKey)
+        .findFirst();
   }
 
   boolean isCurrentProcess(String nodeId, long processId) {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Measures the round trip to each voter, and keeps its last report. Thread-safe. */
 public final class RoundTrips {
   /** The round trip to a peer that fails. Multiples of it do not overflow. */
-  static final long UNREACHABLE_NANOS = Long.MAX_VALUE / 16;
+  public static final long UNREACHABLE_NANOS = Long.MAX_VALUE / 16;
 
   /**
    * A peer whose last request did not fail.

@@ -11,7 +11,8 @@ import java.util.List;
  * The first frame in each direction of a connection.
  *
  * @param addresses every voter address that the sender knows
- * @param processId the sender's.
+ * @param processId the sender's
+ * @param maxMessageCode the last {@link MessageType} that the sender accepts
  */
 record Handshake(
     String senderId,
@@ -52,7 +53,8 @@ record Handshake(
               input.readUTF(),
               AddressBook.readAddresses(input),
               input.readLong(),
-              Incarnations.readTable(input));
+              Incarnations.readTable(input),
+              input.available() > 0 ? input.readInt() : MessageType.BASE_MAX_CODE);
     } catch (EOFException e) {
       throw new OutdatedPeerException(senderId, e);
     }

@@ -17,7 +17,8 @@ public enum MessageType {
   READ_SNAPSHOT(10, TrafficClass.SNAPSHOT),
   /** No part of Raft, so any process may send it. Unknown before release 0.4.0. */
   READ_RECORD(11, TrafficClass.SNAPSHOT),
-  READ_REPORT(12, TrafficClass.CONTROL);
+  READ_REPORT(12, TrafficClass.CONTROL),
+  OFFER_SNAPSHOT(13, TrafficClass.CONTROL);
 
   /** The last code that every release accepts. An unknown code closes the connection. */
   static final int BASE_MAX_CODE = 11;

@@ -30,7 +30,7 @@ import java.util.function.Consumer;
 /**
  * Replicates objects in bounded entries. All uploads share one small window of bytes in flight, so
  * a land never waits behind more than that in the log. While small lands arrive, the window shrinks
- * to about one entry of a few milliseconds, and each upload is paced. Leader only. Thread-safe.
+ * to a {@link YieldingWindow}, and each upload is paced. Leader only. Thread-safe.
  */
 public final class Uploader {
   private static final int WINDOW_BYTES = 4 << 20;
@@ -126,6 +126,8 @@ public final class Uploader {
   final class Staging implements Consumer<StoredObject> {
     private final Deque<CompletableFuture<Outcome>> proposals = new ArrayDeque<>();
     private List<StoredObject> objects = new ArrayList<>();
+    private final YieldingWindow yieldingWindow =
+        new YieldingWindow(logClient.getQuorumRoundTrip());
     private int sizeBytes;
     private Deadline pacingDeadline = Deadline.after(Duration.ZERO);
 
@@ -152,13 +154,14 @@ public final class Uploader {
       commitBulk(0);
     }
 
-    /** An entry that is full by size or by count takes the whole window. */
+    /** An entry that is full by size or by count takes one share of the window. */
     private int computeYieldingCharge() {
       double fullness =
           Math.max(
               (double) sizeBytes / ENTRY_TARGET_BYTES,
               (double) objects.size() / YIELDING_OBJECT_COUNT);
-      return (int) (WINDOW_BYTES * Math.min(1, fullness));
+      return Math.max(
+          sizeBytes, (int) (WINDOW_BYTES * Math.min(1, fullness) / yieldingWindow.getEntryCount()));
     }
 
     /** Waits outside the window, so other uploads proceed. An upload of one entry never waits. */
@@ -181,11 +184,15 @@ public final class Uploader {
         throw counters.shedRequest(
             "uploads have filled the log's window for timeout=" + WINDOW_TIMEOUT);
       }
+      long startNanos = System.nanoTime();
       proposals.add(
           logClient
               .proposeEntry(
                   new UploadCommand(logClient.readUploadTime().toEpochMilli(), objects), null)
-              .whenComplete((_, _) -> window.release(entryBytes)));
+              .whenComplete((_, _) -> {
+                yieldingWindow.recordCommit(System.nanoTime() - startNanos);
+                window.release(entryBytes);
+              }));
       objects = new ArrayList<>();
       sizeBytes = 0;
     }

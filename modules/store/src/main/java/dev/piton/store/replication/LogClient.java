@@ -281,4 +281,8 @@ public final class LogClient {
       return read.get();
     }
   }
+
+  public Duration getQuorumRoundTrip() {
+    return log.getQuorumRoundTrip();
+  }
 }

@@ -6,8 +6,9 @@ import java.time.Duration;
  * The election timeout, which grows while leaders keep being replaced. On machines that stall for
  * longer than a fixed timeout, every leader would be deposed before its first commit.
  *
- * <p>Each new term that is no handover adds a point, and each period without one removes one. One failover can take
- * three terms, so those leave the timeout unchanged. One thread records; any may read.
+ * <p>Each new term that is no handover adds a point, and each period without one removes one. One
+ * failover can take three terms, so those leave the timeout unchanged. One thread records; any may
+ * read.
  */
 public final class ElectionTimeout {
   private static final int FREE_POINT_COUNT = 3;
@@ -20,7 +21,7 @@ public final class ElectionTimeout {
   private final Duration baseTimeout;
   private volatile int pointCount;
   private volatile long handoverTerm = -1;
- private long lastTerm = -1;
+  private long lastTerm = -1;
   private long lastChangeNanos;
 
   public ElectionTimeout(Duration baseTimeout) {
@@ -33,16 +34,16 @@ public final class ElectionTimeout {
   }
 
   /** Records that a working leader has started the election of {@code term}. Thread-safe. */
- public void recordHandover(long term) {
- handoverTerm = term;
-}
+  public void recordHandover(long term) {
+    handoverTerm = term;
+  }
 
- /** The owner calls it periodically. */
+  /** The owner calls it periodically. */
   public void recordTerm(long term, long nowNanos) {
     int points = pointCount;
     if (term != lastTerm && term == handoverTerm) {
- lastTerm = term;
-} else if (term != lastTerm) {
+      lastTerm = term;
+    } else if (term != lastTerm) {
       pointCount = lastTerm < 0 ? 0 : Math.min(points + 1, MAX_POINT_COUNT);
       lastTerm = term;
       lastChangeNanos = nowNanos;
