@@ -706,6 +706,9 @@ components:
         expected_version:
           type: [string, 'null']
           description: A `version` of the membership. If it is outdated, the request changes nothing, and fails unless the requested state holds.
+        allow_region_majority:
+          type: [boolean, 'null']
+          description: Permits an addition or a removal that gives one region a majority of the voters.
     Membership:
       type: object
       required: [leader, voters]
@@ -713,6 +716,7 @@ components:
         leader: {type: string}
         voters: {type: array, items: {type: string}}
         version: {type: [string, 'null'], description: Changes with each operation and each election.}
+        layout: {type: [string, 'null'], description: 'The failures that the voters survive, in words.'}
     OptionalId:
       type: [string, 'null']
       pattern: ^[0-9a-f]{64}$

@@ -55,7 +55,7 @@ class EndpointSelectorTest {
   void centralCacheReadsFromTheNearestCurrentStoreAndWritesToTheLeader() {
     ScriptedClient central = new ScriptedClient(RoutingPolicy.CENTRAL, "far", "leader", "near");
     central.setLatency("far", 120);
- central.setBehavior("leader", ProbeResult.LEADER, 80);
+    central.setBehavior("leader", ProbeResult.LEADER, 80);
     central.advanceMillis(5000);
 
     for (Call.Kind kind : List.of(Call.Kind.MAIN, Call.Kind.FETCH, Call.Kind.QUERY)) {

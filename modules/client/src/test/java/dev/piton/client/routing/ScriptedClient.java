@@ -58,10 +58,10 @@ final class ScriptedClient {
   }
 
   void setBehavior(String node, ProbeResult result, long latencyMillis) {
- behaviors.put(node, new Behavior(result, latencyMillis));
-}
+    behaviors.put(node, new Behavior(result, latencyMillis));
+  }
 
- void pauseNode(String node) {
+  void pauseNode(String node) {
     setLatency(node, Long.MAX_VALUE);
   }
 
