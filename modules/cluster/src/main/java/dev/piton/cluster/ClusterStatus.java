@@ -4,6 +4,7 @@ import dev.piton.config.ConfigException;
 import dev.piton.config.NodeConfig;
 import dev.piton.config.NodeConfigFile;
 import dev.piton.config.Role;
+import dev.piton.config.StoreLayout;
 import dev.piton.io.FileOperations;
 import dev.piton.security.KeyStores;
 import dev.piton.security.TlsContexts;
@@ -14,8 +15,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -31,9 +34,13 @@ import tools.jackson.databind.node.MissingNode;
  *
  * @param clusterVersion the highest that a store reports; null if none does, as under 0.6.0
  * @param problems one line for each thing that an operator should act on; empty if healthy
+ * @param layout the failures that the voters survive, in words
  */
 public record ClusterStatus(
-    List<NodeStatus> nodes, @Nullable Integer clusterVersion, List<String> problems) {
+    List<NodeStatus> nodes,
+    @Nullable Integer clusterVersion,
+    List<String> problems,
+    String layout) {
   private static final Duration EXPIRY_WARNING = Duration.ofDays(30);
 
   /**
@@ -94,15 +101,16 @@ public record ClusterStatus(
     }
     compareHistories(observations);
     List<NodeStatus> nodes = observations.stream().map(Observation::toStatus).toList();
+    List<Observation> stores =
+        observations.stream()
+            .filter(node -> node.entry.role().equals(Role.STORE.getWireName()))
+            .toList();
+    String layout = getVoterLayout(stores).describeTolerance();
     if (nodes.stream().allMatch(node -> node.state().equals("stopped"))) {
       return new ClusterStatus(
-          nodes, null, List.of("every node is stopped; run `piton cluster up`"));
+          nodes, null, List.of("every node is stopped; run `piton cluster up`"), layout);
     }
-    List<String> problems =
-        listStoreProblems(
-            observations.stream()
-                .filter(node -> node.entry.role().equals(Role.STORE.getWireName()))
-                .toList());
+    List<String> problems = listStoreProblems(stores);
     if (!isHistoryRecorded) {
       problems.addFirst(
           "authority/ records no history; run `piton cluster init`, which begins one or records the stores'");
@@ -118,7 +126,7 @@ public record ClusterStatus(
             .map(JsonNode::asInt)
             .max(Integer::compare)
             .orElse(null);
-    return new ClusterStatus(nodes, clusterVersion, problems);
+    return new ClusterStatus(nodes, clusterVersion, problems, layout);
   }
 
   /** The {@code history} of an empty node is null. */
@@ -137,6 +145,15 @@ public record ClusterStatus(
                 .formatted(actual, expected));
       }
     }
+  }
+
+  private static StoreLayout getVoterLayout(List<Observation> stores) {
+    Map<String, Integer> regions = new HashMap<>();
+    stores.forEach(store -> regions.put(store.entry.name(), store.entry.region()));
+    List<JsonNode> statuses =
+        stores.stream().flatMap(store -> Stream.ofNullable(store.status)).toList();
+    return StoreLayout.of(
+        MembershipProblems.findVoters(List.copyOf(regions.keySet()), statuses), regions);
   }
 
   private static List<String> listStoreProblems(List<Observation> stores) {

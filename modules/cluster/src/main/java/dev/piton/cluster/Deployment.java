@@ -4,6 +4,7 @@ import dev.piton.config.ConfigException;
 import dev.piton.config.NodeConfig;
 import dev.piton.config.NodeConfigFile;
 import dev.piton.config.Role;
+import dev.piton.config.StoreLayout;
 import dev.piton.io.FileOperations;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -21,8 +23,9 @@ import java.util.stream.Collectors;
  * The result of turning a topology file into one directory per node.
  *
  * @param removedNodes names that have a directory but are no longer in the topology
+ * @param layout the failures that the stores survive, in words
  */
-public record Deployment(List<NodeUpdate> nodes, List<String> removedNodes) {
+public record Deployment(List<NodeUpdate> nodes, List<String> removedNodes, String layout) {
 
   /** What the operator has to do on a node's machine. */
   public enum Action {
@@ -47,6 +50,24 @@ public record Deployment(List<NodeUpdate> nodes, List<String> removedNodes) {
   /** Returns whether the topology has a {@code min_round_trip_ms}, which has no effect. */
   public static boolean declaresRoundTrips(Path topologyFile) throws IOException {
     return TopologyFile.read(topologyFile).declaresRoundTrips();
+  }
+
+  /**
+   * Rejects a topology in which one region has a majority of the stores, unless it had one in the
+   * last deployment, or this is the first and every store is there.
+   */
+  public static void checkLayout(Path topologyFile, Path outputDirectory) {
+    StoreLayout layout = TopologyFile.read(topologyFile).topology().getStoreLayout();
+    StoreLayout previous = layout.spansRegions() ? StoreLayout.EMPTY : layout;
+    try {
+      previous = Inventory.read(outputDirectory).getStoreLayout();
+    } catch (ConfigException _) {
+      // The inventory is absent or damaged, and the deployment writes it anew.
+    }
+    Optional<String> regression = layout.findRegression(previous);
+    if (regression.isPresent()) {
+      throw new ConfigException(topologyFile, regression.get());
+    }
   }
 
   /**
@@ -88,7 +109,11 @@ public record Deployment(List<NodeUpdate> nodes, List<String> removedNodes) {
                 baseline.getFiles(node.name())));
       }
       Inventory.of(file.topology()).write(directory);
-      Deployment deployment = new Deployment(updates, findRemovedNodes(directory, file.topology()));
+      Deployment deployment =
+          new Deployment(
+              updates,
+              findRemovedNodes(directory, file.topology()),
+              file.topology().getStoreLayout().describeTolerance());
       reporter.accept(deployment);
       DeploymentBaseline.deleteFile(directory);
       return deployment;

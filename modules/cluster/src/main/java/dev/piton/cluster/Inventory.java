@@ -1,6 +1,8 @@
 package dev.piton.cluster;
 
 import dev.piton.config.ConfigException;
+import dev.piton.config.Role;
+import dev.piton.config.StoreLayout;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -28,6 +30,14 @@ record Inventory(List<Entry> nodes) {
         topology.nodes().stream()
             .map(node ->
                 new Entry(node.name(), node.role().getWireName(), node.region(), node.getTlsUrl()))
+            .toList());
+  }
+
+  StoreLayout getStoreLayout() {
+    return new StoreLayout(
+        nodes.stream()
+            .filter(node -> node.role().equals(Role.STORE.getWireName()))
+            .map(Entry::region)
             .toList());
   }
 

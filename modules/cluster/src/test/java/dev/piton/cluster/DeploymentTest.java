@@ -259,6 +259,47 @@ class DeploymentTest {
     assertThat(authority.readTokenIssuer().getRevokedKeyIds()).isEqualTo(original.getKeyIds());
   }
 
+  @Test
+  void refusesToGiveARegionAMajorityThatItDidNotHave() throws IOException {
+    assertThatThrownBy(() -> deployStores("00111", ""))
+        .hasMessageContaining("region 1 would have 3 of 5");
+    assertThat(deployStores("000", "").layout()).contains("The loss of region 0 stops main");
+    deployStores("00011", "");
+    assertThat(deployStores("00112", "").layout()).contains("or of any one region");
+
+    for (String regions : List.of("00111", "00000")) {
+      assertThatThrownBy(() -> deployStores(regions, ""))
+          .hasMessageContaining("--allow-region-majority");
+    }
+  }
+
+  @Test
+  void leaderRegionReachesTheStoresWithoutARestart() throws IOException {
+    deployStores("012", "");
+
+    assertThat(deployStores("012", "leader_region = 2\n").nodes())
+        .allMatch(node -> node.action() == Deployment.Action.COPY);
+    assertThat(readConfig("store-1").getRaft().leaderRegion()).isEqualTo(2);
+    assertThat(readConfig("store-1").getRaft().stores())
+        .extracting(NodeConfig.StorePeer::region)
+        .containsExactly(0, 1, 2);
+    assertThatThrownBy(() -> deployStores("012", "leader_region = 3\n"))
+        .hasMessageContaining("leader_region = 3: no store is in this region");
+  }
+
+  /** {@code regions} has one digit for each store. */
+  private Deployment deployStores(String regions, String topLevelKeys) throws IOException {
+    StringBuilder text = new StringBuilder(topLevelKeys);
+    for (int index = 0; index < regions.length(); index++) {
+      text.append(
+          "[[nodes]]\nname = 'store-%d'\nrole = 'store'\nregion = %c\naddress = '10.0.0.%d'\n"
+              .formatted(index, regions.charAt(index), index + 1));
+    }
+    Path file = Files.writeString(directory.resolve("topology.toml"), text);
+    Deployment.checkLayout(file, directory.resolve("output"));
+    return Deployment.write(file, directory.resolve("output"), false, _ -> {});
+  }
+
   private Deployment deployRegions(String regions) throws IOException {
     return deployNodes(NODES + "]\nregions = [" + regions, false);
   }

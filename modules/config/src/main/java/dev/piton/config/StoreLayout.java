@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.TreeSet;
 
@@ -15,14 +16,23 @@ import java.util.TreeSet;
  */
 public record StoreLayout(List<Integer> regions) {
   /** The region of every voter that the configuration no longer lists. */
-  public static final int UNKNOWN_REGION = -1;
+  private static final int UNKNOWN_REGION = -1;
+
+  public static final StoreLayout EMPTY = new StoreLayout(List.of());
 
   public StoreLayout {
     regions = List.copyOf(regions);
   }
 
+  public static StoreLayout of(Collection<String> voterNames, Map<String, Integer> regionsByStore) {
+    return new StoreLayout(
+        voterNames.stream()
+            .map(name -> regionsByStore.getOrDefault(name, UNKNOWN_REGION))
+            .toList());
+  }
+
   /** Returns the region whose stores alone can acknowledge a land. */
-  public Optional<Integer> findMajorityRegion() {
+  private Optional<Integer> findMajorityRegion() {
     return listRegions().stream().filter(region -> isQuorum(countVoters(region))).findFirst();
   }
 

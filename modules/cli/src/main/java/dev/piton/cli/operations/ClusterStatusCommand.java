@@ -46,6 +46,7 @@ final class ClusterStatusCommand implements Subcommand {
     if (status.clusterVersion() != null) {
       output.printLine("\nCluster version: " + status.clusterVersion());
     }
+    output.printLine("\n" + status.layout());
     output.printLine(status.problems().isEmpty() ? "\nNo problems." : "\nProblems:");
     status.problems().forEach(line -> output.printLine("  " + TerminalText.escapeLine(line)));
   }

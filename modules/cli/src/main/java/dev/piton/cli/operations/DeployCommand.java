@@ -33,10 +33,15 @@ public final class DeployCommand implements Subcommand {
       description = "Reissue every certificate, not only those that expire within 90 days.")
   private boolean renewCertificates;
 
+  @Mixin private RegionMajorityOption majority;
+
   @Mixin private JsonOption json;
 
   @Override
   public void run(Invocation invocation) throws Exception {
+    if (!majority.isAllowed) {
+      Deployment.checkLayout(topologyFile, outputDirectory);
+    }
     Deployment.write(
         topologyFile,
         outputDirectory,
@@ -62,5 +67,6 @@ public final class DeployCommand implements Subcommand {
     }
     deployment.removedNodes().forEach(name -> table.addRow(name, null, "remove", ""));
     table.printTo(invocation.getStdout());
+    invocation.getStdout().printLine("\n" + deployment.layout());
   }
 }

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param version changes with each operation and each term
  * @param layout the failures that the voters survive, in words; null from a leader of 0.6.0
  */
-public record Membership(String leader, List<String> voters, String version, @Nullable String layout) {
+public record Membership(
+    String leader, List<String> voters, String version, @Nullable String layout) {
   private static final int MAX_ATTEMPT_COUNT = 3;
 
   public Membership {

@@ -86,10 +86,7 @@ public final class StorePeers implements AutoCloseable {
   StoreLayout getLayout(Collection<String> voterNames) {
     Map<String, Integer> regions = new HashMap<>();
     config.getRaft().stores().forEach(peer -> regions.put(peer.name(), peer.region()));
-    return new StoreLayout(
-        voterNames.stream()
-            .map(name -> regions.getOrDefault(name, StoreLayout.UNKNOWN_REGION))
-            .toList());
+    return StoreLayout.of(voterNames, regions);
   }
 
   boolean isInLeaderRegion() {

@@ -8,6 +8,7 @@ import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.client.PitonClient;
 import dev.piton.cluster.ClusterShape;
+import dev.piton.cluster.HistoryInitializer;
 import dev.piton.cluster.LocalCluster;
 import dev.piton.cluster.NodeLauncher;
 import dev.piton.config.NodeConfig.StorePeer;
@@ -63,6 +64,7 @@ class RegionMigrationTest {
     for (String name : List.of("store-0", "store-3", "store-6", "central-0")) {
       cluster.startNode(name, LAUNCHER);
     }
+    HistoryInitializer.initializeCluster(cluster.getDirectory());
     waitUntilReady("central-0");
     CompletableFuture<Void> load =
         CompletableFuture.runAsync(this::landUntilStopped, Thread::startVirtualThread);
@@ -81,6 +83,8 @@ class RegionMigrationTest {
         .contains("region 0 would have 3 of 5 voters", "--allow-region-majority");
     assertThat(removeStore("store-6").get("layout").asString())
         .contains("2+2+1", "or of any one region");
+
+    assertThat(cluster.readStatus().layout()).contains("2+2+1");
 
     cluster.killNode("store-0");
     cluster.killNode("store-3");
