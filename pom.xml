@@ -20,6 +20,7 @@
     <module>modules/testing</module>
     <module>modules/query</module>
     <module>modules/client</module>
+    <module>modules/pack</module>
     <module>modules/consensus</module>
     <module>modules/store</module>
     <module>modules/cache</module>
@@ -56,6 +57,11 @@
       <dependency>
         <groupId>dev.piton</groupId>
         <artifactId>piton-model</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.piton</groupId>
+        <artifactId>piton-pack</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -17,6 +17,7 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 - [Services, and messages that gain fields](services.md)
 - [Upgrading a running 0.1.0 cluster](rolling-upgrade.md)
 - [Repository size](repository-size.md)
+- [Packs: the format, and what sealing still needs](packs.md)
 
 ## Landing
 

@@ -38,6 +38,7 @@ class ModuleDependencyTest {
     "api, model",
     "query, model api",
     "client, model api",
+    "pack, io model",
     "consensus, io",
     "config, io model",
     "security, io model api config",
