@@ -36,6 +36,7 @@ public record NodeMonitor(URI url, String token) {
           Map.entry("piton_cache_lookups_total/miss", Counters.OBJECT_MISSES),
           Map.entry("piton_upstream_requests_total", Counters.UPSTREAM_REQUESTS),
           Map.entry("piton_upstream_objects_total", Counters.UPSTREAM_OBJECTS),
+          Map.entry("piton_mount_requests_total", "fuse_requests"),
           Map.entry("piton_land_batches_total", "land_batches"),
           Map.entry("piton_land_swaps_total", "land_swaps"),
           Map.entry("piton_store_fetched_objects_total", "fetched_objects"),
