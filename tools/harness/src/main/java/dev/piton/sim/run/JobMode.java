@@ -4,7 +4,10 @@ package dev.piton.sim.run;
 public enum JobMode {
   SDK,
   PROCESS,
-  CONTAINER;
+  CONTAINER,
+
+  /** As {@link #CONTAINER}, but a checkout is a mount from which the job copies its paths. */
+  MOUNT;
 
   /** Whether each read is a {@code piton} process. */
   public boolean usesProcesses() {
@@ -14,6 +17,7 @@ public enum JobMode {
   /** Describes the jobs of a mode that {@link #usesProcesses}, for the report. */
   public String describeProcesses() {
     return "piton processes that write real files"
-        + (this == CONTAINER ? ", each in new mount and PID namespaces" : "");
+        + (this == PROCESS ? "" : ", each in new mount and PID namespaces")
+        + (this == MOUNT ? ", copied from a mount" : "");
   }
 }

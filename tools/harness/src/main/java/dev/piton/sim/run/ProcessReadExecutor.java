@@ -44,6 +44,20 @@ public final class ProcessReadExecutor implements ReadExecutor, AutoCloseable {
   private static final long MAX_INSPECTION_DELAY_MICROS = 20_000_000;
   private static final Duration IDLE_POLL_INTERVAL = Duration.ofMillis(10);
 
+  /**
+   * Takes the executable, the revision and the paths. A read that fails with EIO is an explicit
+   * failure, like exit code 4. Any other error, such as a false "not found", is an undefined one.
+   */
+  private static final String MOUNT_SCRIPT =
+      """
+      revision=$1; shift
+      "$0" mount --json --rev "$revision" -- mounted "$@" || exit
+      mkdir files && cd mounted && errors=$(LC_ALL=C cp -RPf --parents -t ../files -- "$@" 2>&1) && exit
+      printf '%s\\n' "$errors" >&2
+      printf '%s\\n' "$errors" | grep -qv 'Input/output error$' && exit 99
+      exit 4
+      """;
+
   /** The process exited with code 1: the path is absent, or the request is invalid. */
   static final class RejectedException extends IOException {
     private static final long serialVersionUID = 1;
@@ -54,6 +68,7 @@ public final class ProcessReadExecutor implements ReadExecutor, AutoCloseable {
   }
 
   private final Path executable;
+  private final boolean usesMounts;
   private final @Nullable JobContainer container;
   private final List<String> sharedEnvironment;
   private final ProcessSpawner spawner = new ProcessSpawner();
@@ -76,7 +91,8 @@ public final class ProcessReadExecutor implements ReadExecutor, AutoCloseable {
   public ProcessReadExecutor(Path executable, JobMode jobMode, String token, Path workDirectory)
       throws IOException, InterruptedException {
     this.executable = executable.toRealPath();
-    container = jobMode == JobMode.CONTAINER ? JobContainer.of(executable) : null;
+    container = jobMode == JobMode.PROCESS ? null : JobContainer.of(executable);
+    usesMounts = jobMode == JobMode.MOUNT;
     Map<String, String> variables = new HashMap<>(System.getenv());
     variables.put("PITON_TOKEN", token);
     variables.remove("PITON_URL");
@@ -123,18 +139,7 @@ public final class ProcessReadExecutor implements ReadExecutor, AutoCloseable {
       throws IOException, InterruptedException {
     Path jobDirectory =
         Files.createDirectory(workDirectory.resolve(Long.toString(jobCounter.incrementAndGet())));
-    List<String> command =
-        new ArrayList<>(List.of(executable.toString(), read.operation().getWireName()));
-    if (read.operation() != Operation.CAT) {
-      command.add("--json");
-    }
-    if (pinned != null) {
-      command.add("--rev=" + pinned);
-    }
-    command.add("--");
-    if (read.operation() == Operation.CHECKOUT) {
-      command.add("files");
-    }
+    List<String> command = beginCommand(read, pinned);
     read.paths().forEach(path -> command.add(path.isEmpty() ? "." : path));
     int exitCode;
     runningJobCount.incrementAndGet();
@@ -157,6 +162,27 @@ public final class ProcessReadExecutor implements ReadExecutor, AutoCloseable {
         throw new IOException("exit_code=" + exitCode + ": " + message);
       }
     }
+  }
+
+  /** Returns the command line without the paths. */
+  private List<String> beginCommand(TraceEvent.Read read, @Nullable ChangesetId pinned) {
+    if (usesMounts && read.operation() == Operation.CHECKOUT) {
+      return new ArrayList<>(
+          List.of("/bin/sh", "-c", MOUNT_SCRIPT, executable.toString(), Objects.toString(pinned, "main")));
+    }
+    List<String> command =
+        new ArrayList<>(List.of(executable.toString(), read.operation().getWireName()));
+    if (read.operation() != Operation.CAT) {
+      command.add("--json");
+    }
+    if (pinned != null) {
+      command.add("--rev=" + pinned);
+    }
+    command.add("--");
+    if (read.operation() == Operation.CHECKOUT) {
+      command.add("files");
+    }
+    return command;
   }
 
   /** The deadline keeps a host that is never idle from filling its disk. */

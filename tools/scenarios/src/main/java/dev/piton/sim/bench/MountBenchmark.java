@@ -2,6 +2,7 @@ package dev.piton.sim.bench;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.sim.local.MachineResources;
 import dev.piton.sim.history.Counters;
 import dev.piton.config.Role;
 import dev.piton.sim.bench.BenchmarkReport.Comparison;
@@ -22,7 +23,9 @@ import java.util.function.Consumer;
  * Times whole jobs with a mount, beside {@code tar x}, {@code piton checkout} and a directory that
  * exists already. A job sets up, reads and removes its files. Not thread-safe.
  */
-final class MountBenchmark {
+public final class MountBenchmark {
+  private static final List<String> SHAPE =
+      List.of("--stores=1", "--centrals=1", "--regions=1", "--region-caches=1", "--hosts=1");
   private static final int MAX_LONG_SAMPLE_COUNT = 5;
   private static final int MAX_COLD_SAMPLE_COUNT = 3;
   private static final int SMALL_JOB_FILE_COUNT = 300;
@@ -59,18 +62,36 @@ final class MountBenchmark {
     this.progress = progress;
   }
 
-  /** Lands on main, and leaves the host with an empty cache behind a delayed link. */
-  static List<Comparison> compareJobs(
-      BenchmarkOptions options, GitOrigin origin, ClusterFixture fixture, Consumer<String> progress)
+  /** Throws at the first wrong file. No node is running when this returns or throws. */
+  public static BenchmarkReport runBenchmark(BenchmarkOptions options, Consumer<String> progress)
       throws IOException, InterruptedException {
-    CacheCluster cluster = new CacheCluster(options, fixture);
-    MountJobs jobs =
-        new MountJobs(options, cluster.createCommands(Role.HOST), fixture.openClient(fixture.getUrl(Role.REGION)));
-    jobs.runScript(MOUNT.formatted("", "true").replace("--rev $TIP", ""));
-    jobs.prepareFiles(origin);
-    MountBenchmark benchmark = new MountBenchmark(options, cluster, jobs, progress);
-    benchmark.runComparisons(FileCatalog.read(origin).selectDirectories(SMALL_JOB_FILE_COUNT));
-    return benchmark.comparisons;
+    GitOrigin origin = GitOrigin.create(options.repository(), options.workDirectory());
+    try (ClusterFixture fixture =
+        new ClusterFixture(options.executable(), options.workDirectory().resolve("cluster"))) {
+      String executable = options.executable().toString();
+      new Commands(options.workDirectory(), Map.of())
+          .runCommand(
+              options.workDirectory(),
+              Commands.buildCommand(SHAPE, executable, "cluster", "up", fixture.getDirectory().toString()));
+      CacheCluster cluster = new CacheCluster(options, fixture);
+      MountJobs jobs =
+          new MountJobs(options, cluster.createCommands(Role.HOST), fixture.openClient(fixture.getUrl(Role.REGION)));
+      // Fails before the import if mounts are unavailable.
+      jobs.runScript("\"$PITON\" mount job");
+      progress.accept("Importing " + options.repository());
+      cluster
+          .createCommands(Role.STORE)
+          .runCommand(options.workDirectory(), List.of(executable, "import", origin.directory().toString()));
+      jobs.prepareFiles(origin);
+      var _ = fixture.waitUntilIdle(Benchmark.IDLE_TIMEOUT);
+      MountBenchmark benchmark = new MountBenchmark(options, cluster, jobs, progress);
+      benchmark.runComparisons(FileCatalog.read(origin).selectDirectories(SMALL_JOB_FILE_COUNT));
+      Map<String, String> setup = new LinkedHashMap<>();
+      setup.put("machine", MachineResources.describeMachine());
+      setup.put("cluster", String.join(" ", SHAPE));
+      setup.put("file_system", Files.getFileStore(options.workDirectory()).type());
+      return new BenchmarkReport(setup, benchmark.comparisons);
+    }
   }
 
   private void runComparisons(List<String> smallJobPaths) throws IOException, InterruptedException {

@@ -14,6 +14,9 @@ public enum Section {
   AGED,
   FLOORS,
 
+  /** Runs alone, as root, on a cluster of its own. */
+  MOUNTS,
+
   /** Runs alone, on a cluster of its own and a larger repository. */
   CACHES,
 

@@ -1,5 +1,6 @@
 package dev.piton.sim.command;
 
+import dev.piton.sim.bench.MountBenchmark;
 import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.JsonOption;
 import dev.piton.cli.framework.Subcommand;
@@ -70,7 +71,7 @@ final class BenchCommand implements Subcommand {
       paramLabel = "NAME",
       split = ",",
       description =
-          "Among import, checkout, container, cold, queries, watch, lands, large, hot, aged and floors (default: all of these), or caches or workspaces alone.")
+          "Among import, checkout, container, cold, queries, watch, lands, large, hot, aged and floors (default: all of these), or caches, workspaces or mounts alone.")
   @Nullable List<Section> sections;
 
   @Option(
@@ -140,6 +141,9 @@ final class BenchCommand implements Subcommand {
       throw PitonException.invalidRequest(
           "--backup needs --sections caches or workspaces, and --repository");
     }
+    if (isMountsSection() && (isDeployment || !List.of(Section.MOUNTS).equals(sections))) {
+      throw PitonException.invalidRequest("the section mounts runs alone, and without --deployment");
+    }
     JgitEnvironment.install(1);
     Consumer<String> steps = ReportOptions.createStepPrinter(invocation);
     BenchmarkReport report =
@@ -167,6 +171,10 @@ final class BenchCommand implements Subcommand {
           offeredLandRate,
           steps);
     }
+  }
+
+  private boolean isMountsSection() {
+    return sections != null && sections.contains(Section.MOUNTS);
   }
 
   private boolean hasLargeRepository() {
@@ -209,6 +217,9 @@ final class BenchCommand implements Subcommand {
       if (repository == null) {
         steps.accept("Generating a repository");
         RepositoryGenerator.generate(options.repository(), getShape());
+      }
+      if (isMountsSection()) {
+        return MountBenchmark.runBenchmark(options, steps);
       }
       if (List.of(Section.WORKSPACES).equals(sections)) {
         return WorkspaceBenchmark.runBenchmark(options, backup, steps);

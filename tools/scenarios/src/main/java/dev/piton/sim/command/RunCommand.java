@@ -59,7 +59,7 @@ final class RunCommand implements Subcommand {
       names = "--jobs",
       paramLabel = "MODE",
       description =
-          "sdk: hosts and jobs share one process (default). process: each is a process, and checkouts write files. container: as process, and each read has new mount and PID namespaces.")
+          "sdk: hosts and jobs share one process (default). process: each is a process, and checkouts write files. container: as process, and each read has new mount and PID namespaces. mount: as container, and checkouts are copied from mounts; it needs root.")
   JobMode jobMode = JobMode.SDK;
 
   @Option(names = "--round-trip", paramLabel = "MS", description = "Between regions (default: 80).")
