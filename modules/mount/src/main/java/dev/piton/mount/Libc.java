@@ -3,6 +3,7 @@ package dev.piton.mount;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import java.net.ConnectException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
@@ -34,6 +35,7 @@ enum Libc {
   static final int EAGAIN = 11;
   static final int ENODEV = 19;
   static final int ENOSYS = 38;
+  static final int ECONNREFUSED = 111;
   static final int ESTALE = 116;
 
   private static final MemoryLayout CALL_STATE = Linker.Option.captureStateLayout();
@@ -85,10 +87,12 @@ enum Libc {
     }
   }
 
+  /** Throws {@link ConnectException} for a socket that is absent or has no listener. */
   int invokeChecked(long first, long second, long third) throws IOException {
     int result = invoke(first, second, third);
     if (result < 0) {
-      throw new IOException(name().toLowerCase(Locale.ROOT) + " failed with errno=" + -result);
+      String message = name().toLowerCase(Locale.ROOT) + " failed with errno=" + -result;
+      throw result == -ENOENT || result == -ECONNREFUSED ? new ConnectException(message) : new IOException(message);
     }
     return result;
   }

@@ -3,6 +3,7 @@ package dev.piton.mount;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import java.net.ConnectException;
 import dev.piton.api.Deadline;
 import dev.piton.api.ObjectSource;
 import dev.piton.model.Changeset;
@@ -126,7 +127,7 @@ public final class MountService {
     if (current != null) {
       try {
         return HelperConnection.connect(helperSocket);
-      } catch (IOException _) {
+      } catch (ConnectException _) {
         endSession(current);
       }
     }
@@ -137,9 +138,9 @@ public final class MountService {
   private void resumeSession() {
     try {
       openSession(false);
-    } catch (IOException _) {
+    } catch (ConnectException _) {
       // No helper runs, so there are no mounts to resume.
-    } catch (MountException e) {
+    } catch (IOException | MountException e) {
       LOG.warn("cannot serve mounts: {}", e.getMessage());
     }
   }
@@ -151,7 +152,7 @@ public final class MountService {
     HelperConnection connection;
     try {
       connection = HelperConnection.connect(helperSocket);
-    } catch (IOException e) {
+    } catch (ConnectException e) {
       if (!startsHelper) {
         throw e;
       }

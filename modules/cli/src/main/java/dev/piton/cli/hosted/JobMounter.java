@@ -1,5 +1,7 @@
 package dev.piton.cli.hosted;
 
+import dev.piton.model.ChangesetId;
+import org.jspecify.annotations.Nullable;
 import dev.piton.cli.framework.CommandException;
 import dev.piton.cli.framework.ExitCode;
 import dev.piton.cli.framework.HostedJob;
@@ -12,7 +14,7 @@ import java.nio.channels.SocketChannel;
 import java.util.List;
 
 /** Mounts for the process at the other end of {@code socket}, whose target is {@code directory}. */
-record JobMounter(MountService service, SocketChannel socket, String directory) implements Mounter {
+record JobMounter(MountService service, SocketChannel socket, String directory, HostedJob job) implements Mounter {
   @Override
   public boolean attachMount(Changeset changeset, List<TreeValue> expectedValues, byte[] state) {
     try {
@@ -29,6 +31,16 @@ record JobMounter(MountService service, SocketChannel socket, String directory) 
     } catch (MountException e) {
       throw translateFailure(e);
     }
+  }
+
+  @Override
+  public void announceChangeset(ChangesetId changeset) {
+    job.pinMain(changeset);
+  }
+
+  @Override
+  public @Nullable ChangesetId findAnnouncedChangeset() {
+    return job.findPinnedMain();
   }
 
   private CommandException translateFailure(MountException failure) {

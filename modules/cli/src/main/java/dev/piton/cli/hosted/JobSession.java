@@ -99,7 +99,7 @@ final class JobSession implements HostedJob, CheckoutTarget {
     if (socket == null) {
       throw HostedJob.createMountError("the request did not come through the host's socket");
     }
-    return new JobMounter(mounts, socket, request.targetPath());
+    return new JobMounter(mounts, socket, request.targetPath(), this);
   }
 
   @Override

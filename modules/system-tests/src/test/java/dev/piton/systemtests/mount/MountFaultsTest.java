@@ -3,6 +3,7 @@ package dev.piton.systemtests.mount;
 import static dev.piton.systemtests.mount.JobContainer.UNPRIVILEGED_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piton.systemtests.harness.MountSupport;
 import dev.piton.io.FileOperations;
 import dev.piton.systemtests.harness.Distribution;
 import dev.piton.systemtests.harness.Polling;
@@ -34,7 +35,7 @@ class MountFaultsTest {
 
   @BeforeAll
   static void startCluster() throws IOException {
-    JobContainer.assumeMountsAreAvailable();
+    MountSupport.assumeMountsAreAvailable();
     cluster = TestCluster.start("--stores", 1, "--regions", 1, "--hosts", 1);
   }
 

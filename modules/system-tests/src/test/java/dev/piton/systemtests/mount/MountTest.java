@@ -3,6 +3,7 @@ package dev.piton.systemtests.mount;
 import static dev.piton.systemtests.mount.JobContainer.UNPRIVILEGED_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piton.systemtests.harness.MountSupport;
 import dev.piton.io.FileOperations;
 import dev.piton.systemtests.harness.Polling;
 import dev.piton.systemtests.harness.TestCluster;
@@ -30,7 +31,7 @@ class MountTest {
 
   @BeforeAll
   static void startCluster() throws IOException {
-    JobContainer.assumeMountsAreAvailable();
+    MountSupport.assumeMountsAreAvailable();
     cluster = TestCluster.start("--stores", 1, "--regions", 1, "--hosts", 1);
     cluster.getApi().landFiles("Add a file", Map.of("README", "text"));
   }

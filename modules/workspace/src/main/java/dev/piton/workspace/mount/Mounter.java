@@ -1,5 +1,7 @@
 package dev.piton.workspace.mount;
 
+import dev.piton.model.ChangesetId;
+import org.jspecify.annotations.Nullable;
 import dev.piton.model.Changeset;
 import dev.piton.model.TreeValue;
 import java.util.List;
@@ -13,4 +15,12 @@ public interface Mounter {
   boolean attachMount(Changeset changeset, List<TreeValue> expectedValues, byte[] state);
 
   void detachMount();
+
+  /**
+   * Precedes an attempt to mount. A job that then loses its host repeats the command, and may find its
+   * own mount.
+   */
+  void announceChangeset(ChangesetId changeset);
+
+  @Nullable ChangesetId findAnnouncedChangeset();
 }

@@ -32,7 +32,8 @@ public final class Mounts {
       CheckoutTarget target,
       Mounter mounter)
       throws IOException {
-    ChangesetId id = revision.resolveId(repository);
+    ChangesetId announcedId = mounter.findAnnouncedChangeset();
+    ChangesetId id = announcedId != null ? announcedId : revision.resolveId(repository);
     PrefetchedTrees trees = PrefetchedTrees.fetchPaths(repository, id, expectedPaths);
     Changeset changeset = trees.readChangeset(id);
     List<TreeValue> expectedValues =
@@ -43,13 +44,19 @@ public final class Mounts {
             .encode();
     String name = getName(target);
     try (Directory parent = target.createParent()) {
+      Base mountedBase = target.wasAbsent() ? null : findMountedBase(parent, name);
+      if (mountedBase != null) {
+        if (mountedBase.changeset().equals(announcedId)) {
+          return base;
+        }
+        throw new WorkspaceException(
+            target.getPath()
+                + " is a mount already; piton update moves it, and piton unmount removes it");
+      }
+      mounter.announceChangeset(id);
       boolean isCreated = target.wasAbsent() && parent.createDirectory(name, 0777);
       try {
-        while (!attachMount(
-            parent,
-            target,
-            isCreated,
-            () -> mounter.attachMount(changeset, expectedValues, state))) {
+        while (!attachMount(parent, target, () -> mounter.attachMount(changeset, expectedValues, state))) {
           removeResumedMount(repository, parent, target, mounter);
         }
       } catch (RuntimeException e) {
@@ -62,17 +69,18 @@ public final class Mounts {
     return base;
   }
 
+  private static @Nullable Base findMountedBase(Directory parent, String name) {
+    try (LockedWorkspace workspace = LockedWorkspace.lockChild(parent, name)) {
+      WorkspaceState state = workspace != null && workspace.isMount() ? workspace.recoverState() : null;
+      return state == null ? null : state.base();
+    }
+  }
+
   /** The lock keeps out a checkout or another mount of the same directory. */
-  private static boolean attachMount(
-      Directory parent, CheckoutTarget target, boolean isCreated, BooleanSupplier attachment) {
+  private static boolean attachMount(Directory parent, CheckoutTarget target, BooleanSupplier attachment) {
     try (LockedWorkspace directory = LockedWorkspace.lockChild(parent, getName(target))) {
       if (directory == null) {
         throw new WorkspaceException(target.getPath() + " exists and is not a directory");
-      }
-      if (!isCreated && directory.isMount()) {
-        throw new WorkspaceException(
-            target.getPath()
-                + " is a mount already; piton update moves it, and piton unmount removes it");
       }
       return attachment.getAsBoolean();
     }
