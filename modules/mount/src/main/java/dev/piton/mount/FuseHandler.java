@@ -27,7 +27,7 @@ final class FuseHandler {
   }
 
   /** Returns an errno, {@link #NO_REPLY}, or 0 with the result in {@code reply}. */
-  int handleRequest(FuseRequest request, TreeFileSystem files, FuseReply reply) {
+  int handleRequest(FuseRequest request, Source source, FuseReply reply) {
     ByteBuffer body = request.body();
     switch (request.opcode()) {
       case FuseRequest.LOOKUP,
@@ -39,7 +39,8 @@ final class FuseHandler {
         if (node == null) {
           return Libc.ESTALE;
         }
-        readNode(request, node, files, reply);
+        source.prefetcher().recordRead(node);
+        readNode(request, node, source.files(), reply);
       }
       case FuseRequest.FORGET -> {
         nodes.forgetNode(request.nodeId(), body.getLong(0));

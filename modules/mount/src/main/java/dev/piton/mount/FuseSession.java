@@ -38,9 +38,6 @@ final class FuseSession {
   private static final int READER_COUNT =
       Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8);
 
-  /** What a session reads from. It changes when the host drops its cache after a restore. */
-  record Source(TreeFileSystem files, Prefetcher prefetcher) {}
-
   /** Fails a read at its first need of the upstream, as admission control may. */
   private static final class CacheOnlyContext implements RequestContext {
     @Override
@@ -130,7 +127,7 @@ final class FuseSession {
     counters.requestCount().increment();
     try {
       if (reply.canHold(request)) {
-        sendReply(request, reply, handler.handleRequest(request, source.get().files(), reply));
+        sendReply(request, reply, handler.handleRequest(request, source.get(), reply));
         return;
       }
     } catch (RuntimeException _) {
@@ -173,7 +170,7 @@ final class FuseSession {
       try {
         reply.clear();
         current.prefetcher().fetchAround(nodes, request);
-        return handler.handleRequest(request, current.files(), reply);
+        return handler.handleRequest(request, current, reply);
       } catch (RuntimeException e) {
         if (deadline.getRemainingNanos() < RETRY_DELAY.toNanos()) {
           throw e;

@@ -43,7 +43,7 @@ public final class MountService {
   private final ExecutorService executor =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("mount").daemon().factory());
 
-  private volatile FuseSession.@Nullable Source source;
+  private volatile @Nullable Source source;
   private volatile LayerPlanner planner = new LayerPlanner(this::dropView);
 
   /**
@@ -59,7 +59,7 @@ public final class MountService {
 
   /** Serves from {@code objects} from now on, beginning with the mounts of an earlier process. */
   public void serveObjects(ObjectSource objects) {
-    source = new FuseSession.Source(new TreeFileSystem(objects), new Prefetcher(objects));
+    source = new Source(new TreeFileSystem(objects), new Prefetcher(objects));
     // The bases may belong to a history that a restore has replaced.
     planner = new LayerPlanner(this::dropView);
     if (Files.exists(helperSocket)) {
@@ -78,8 +78,9 @@ public final class MountService {
       Changeset changeset,
       List<TreeValue> expectedValues,
       byte[] workspaceState) {
-    HelperConnection.Reply reply =
-        callHelper(HelperConnection.MOUNT, job, planner.planLayers(changeset), workspaceState);
+    List<View> layers = planner.planLayers(changeset);
+    getSource().prefetcher().startDifferenceFetch(layers.getFirst());
+    HelperConnection.Reply reply = callHelper(HelperConnection.MOUNT, job, layers, workspaceState);
     getSource().prefetcher().startFetch(expectedValues);
     return !reply.isResumed();
   }
@@ -99,7 +100,7 @@ public final class MountService {
     return counters;
   }
 
-  private FuseSession.Source getSource() {
+  private Source getSource() {
     return requireNonNull(source, "the host has no cache yet");
   }
 

@@ -53,7 +53,10 @@ final class Prefetcher {
 
   private final ObjectSource objects;
   private final Executor executor;
+  private final ReadHistory history = new ReadHistory();
   private final Cache<TreeId, Long> credits = createCache();
+
+  private final Cache<View, Boolean> comparedViews = createCache();
 
   /** The trees and files that were fetched lately, or will be soon. */
   private final Cache<ObjectId, Boolean> claims = createCache();
@@ -100,6 +103,18 @@ final class Prefetcher {
     }
   }
 
+  void recordRead(Node node) {
+    history.recordRead(node.path());
+  }
+
+  /** Starts to fetch what {@code view} changes of the paths that earlier jobs have read. */
+  void startDifferenceFetch(View view) {
+    TreeId base = view.base();
+    if (base != null && comparedViews.asMap().putIfAbsent(view, true) == null) {
+      startTask(() -> history.fetchDifferences(objects, view.tree(), base));
+    }
+  }
+
   /** Precedes a request that missed the cache. It waits only for what fits one round trip. */
   void fetchAround(NodeTable nodes, FuseRequest request) {
     Node node = nodes.findNode(request.nodeId());
@@ -108,7 +123,8 @@ final class Prefetcher {
     }
     Node directory = node.isDirectory() ? node : nodes.findNode(node.parentId());
     Node covered = null;
-    for (Node above = directory; above != null; above = nodes.findNode(above.parentId())) {
+    // The miss of a changed object is no sign that the cache lacks the unchanged ones around it.
+    for (Node above = directory; above != null && above.findBaseTree() == null; above = nodes.findNode(above.parentId())) {
       long credit = credits.asMap().merge(above.getTree(), MISS_CREDIT_BYTES, Long::sum);
       if (credit >= above.sizeBytes()) {
         covered = above;
@@ -122,7 +138,7 @@ final class Prefetcher {
     }
     if (request.opcode() == FuseRequest.READ && node.secondContent() != null) {
       startChunkReadahead(node.getBlob(), request.getOffset());
-    } else if (!node.isDirectory() && directory != null) {
+    } else if (!node.isDirectory() && directory != null && directory.findBaseTree() == null) {
       fetchSiblings(directory.getTree());
     }
   }
