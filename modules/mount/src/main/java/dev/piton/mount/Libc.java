@@ -3,7 +3,6 @@ package dev.piton.mount;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import java.net.ConnectException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
@@ -11,6 +10,7 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.net.ConnectException;
 import java.util.Locale;
 
 /**
@@ -92,7 +92,9 @@ enum Libc {
     int result = invoke(first, second, third);
     if (result < 0) {
       String message = name().toLowerCase(Locale.ROOT) + " failed with errno=" + -result;
-      throw result == -ENOENT || result == -ECONNREFUSED ? new ConnectException(message) : new IOException(message);
+      throw result == -ENOENT || result == -ECONNREFUSED
+          ? new ConnectException(message)
+          : new IOException(message);
     }
     return result;
   }

@@ -3,13 +3,13 @@ package dev.piton.mount;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import java.net.ConnectException;
 import dev.piton.api.Deadline;
 import dev.piton.api.ObjectSource;
 import dev.piton.model.Changeset;
 import dev.piton.model.TreeValue;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -79,7 +79,7 @@ public final class MountService {
       List<TreeValue> expectedValues,
       byte[] workspaceState) {
     List<View> layers = planner.planLayers(changeset);
-    getSource().prefetcher().startDifferenceFetch(layers.getFirst());
+    getSource().prefetcher().startDifferenceFetch(changeset.root());
     HelperConnection.Reply reply = callHelper(HelperConnection.MOUNT, job, layers, workspaceState);
     getSource().prefetcher().startFetch(expectedValues);
     return !reply.isResumed();

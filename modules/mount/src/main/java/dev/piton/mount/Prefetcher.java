@@ -22,6 +22,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Loads objects into the cache before a job reads them, so that a cold host does not pay a round
@@ -56,7 +58,8 @@ final class Prefetcher {
   private final ReadHistory history = new ReadHistory();
   private final Cache<TreeId, Long> credits = createCache();
 
-  private final Cache<View, Boolean> comparedViews = createCache();
+  private final Cache<TreeId, Boolean> seenRoots = createCache();
+  private final AtomicReference<@Nullable TreeId> lastRoot = new AtomicReference<>();
 
   /** The trees and files that were fetched lately, or will be soon. */
   private final Cache<ObjectId, Boolean> claims = createCache();
@@ -107,11 +110,15 @@ final class Prefetcher {
     history.recordRead(node.path());
   }
 
-  /** Starts to fetch what {@code view} changes of the paths that earlier jobs have read. */
-  void startDifferenceFetch(View view) {
-    TreeId base = view.base();
-    if (base != null && comparedViews.asMap().putIfAbsent(view, true) == null) {
-      startTask(() -> history.fetchDifferences(objects, view.tree(), base));
+  /**
+   * Starts to fetch what {@code root} has changed, since the last new one, of what jobs have read.
+   */
+  void startDifferenceFetch(TreeId root) {
+    if (seenRoots.asMap().putIfAbsent(root, true) == null) {
+      TreeId earlierRoot = lastRoot.getAndSet(root);
+      if (earlierRoot != null) {
+        startTask(() -> history.fetchDifferences(objects, root, earlierRoot));
+      }
     }
   }
 
@@ -124,7 +131,9 @@ final class Prefetcher {
     Node directory = node.isDirectory() ? node : nodes.findNode(node.parentId());
     Node covered = null;
     // The miss of a changed object is no sign that the cache lacks the unchanged ones around it.
-    for (Node above = directory; above != null && above.findBaseTree() == null; above = nodes.findNode(above.parentId())) {
+    for (Node above = directory;
+        above != null && above.findBaseTree() == null;
+        above = nodes.findNode(above.parentId())) {
       long credit = credits.asMap().merge(above.getTree(), MISS_CREDIT_BYTES, Long::sum);
       if (credit >= above.sizeBytes()) {
         covered = above;

@@ -60,7 +60,9 @@ final class ReadHistory {
         continue;
       }
       Node.PathHash path =
-          member instanceof Tree.Entry entry ? difference.path().resolveChild(entry.name()) : difference.path();
+          member instanceof Tree.Entry entry
+              ? difference.path().resolveChild(entry.name())
+              : difference.path();
       if (member.value() instanceof TreeValue.File file && (baseMember == null || wasRead(path))) {
         next.wants.add(new Want.Single(file.blob().getFirstObject()));
         next.contentBytes += file.blob().manifest() == null ? file.sizeBytes() : 0;

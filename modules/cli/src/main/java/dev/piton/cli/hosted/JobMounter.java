@@ -1,20 +1,21 @@
 package dev.piton.cli.hosted;
 
-import dev.piton.model.ChangesetId;
-import org.jspecify.annotations.Nullable;
 import dev.piton.cli.framework.CommandException;
 import dev.piton.cli.framework.ExitCode;
 import dev.piton.cli.framework.HostedJob;
 import dev.piton.model.Changeset;
+import dev.piton.model.ChangesetId;
 import dev.piton.model.TreeValue;
 import dev.piton.mount.MountException;
 import dev.piton.mount.MountService;
 import dev.piton.workspace.mount.Mounter;
 import java.nio.channels.SocketChannel;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Mounts for the process at the other end of {@code socket}, whose target is {@code directory}. */
-record JobMounter(MountService service, SocketChannel socket, String directory, HostedJob job) implements Mounter {
+record JobMounter(MountService service, SocketChannel socket, String directory, HostedJob job)
+    implements Mounter {
   @Override
   public boolean attachMount(Changeset changeset, List<TreeValue> expectedValues, byte[] state) {
     try {

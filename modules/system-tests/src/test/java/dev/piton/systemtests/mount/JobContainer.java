@@ -1,9 +1,7 @@
 package dev.piton.systemtests.mount;
 
 import static java.util.Objects.requireNonNull;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.piton.systemtests.harness.CommandResult;
 import dev.piton.systemtests.harness.Distribution;
 import dev.piton.systemtests.harness.HttpApi;
 import dev.piton.systemtests.harness.Polling;
@@ -12,8 +10,6 @@ import dev.piton.systemtests.harness.RunningCommand;
 import dev.piton.systemtests.harness.ScratchDirectory;
 import dev.piton.systemtests.harness.TestCluster;
 import dev.piton.systemtests.harness.TestCommand;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 

@@ -3,9 +3,9 @@ package dev.piton.systemtests.mount;
 import static dev.piton.systemtests.mount.JobContainer.UNPRIVILEGED_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.piton.systemtests.harness.MountSupport;
 import dev.piton.io.FileOperations;
 import dev.piton.systemtests.harness.Distribution;
+import dev.piton.systemtests.harness.MountSupport;
 import dev.piton.systemtests.harness.Polling;
 import dev.piton.systemtests.harness.Processes;
 import dev.piton.systemtests.harness.RunningCommand;

@@ -3,9 +3,9 @@ package dev.piton.systemtests.mount;
 import static dev.piton.systemtests.mount.JobContainer.UNPRIVILEGED_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piton.io.FileOperations;
 import dev.piton.systemtests.harness.HttpApi;
 import dev.piton.systemtests.harness.MountSupport;
-import dev.piton.io.FileOperations;
 import dev.piton.systemtests.harness.Polling;
 import dev.piton.systemtests.harness.TestCluster;
 import java.io.IOException;
@@ -151,11 +151,13 @@ class MountTest {
     HttpApi region = cluster.getApi(cluster.getNodes("region").getFirst());
     region.landFiles("Add a file", Map.of("earlier/a/b/file", "old"));
     job.runScript("piton mount first; cat first/earlier/a/b/file");
-    region.landFiles("Edit the file", Map.of("earlier/a/b/file", "new version"));
+    String edited = region.landFiles("Edit the file", Map.of("earlier/a/b/file", "new version"));
     double objectCount = cluster.getApi().readMetric("upstream_objects_total");
-    job.runScript("piton mount second");
+    job.runScript("piton mount second --rev " + edited);
     // The changeset, four trees and the blob.
-    Polling.waitUntil("the objects", () -> cluster.getApi().readMetric("upstream_objects_total") >= objectCount + 6);
+    Polling.waitUntil(
+        "the objects",
+        () -> cluster.getApi().readMetric("upstream_objects_total") >= objectCount + 6);
     double fetchedCount = cluster.getApi().readMetric("upstream_objects_total");
     assertThat(job.runScript("cat second/earlier/a/b/file")).isEqualTo("new version");
     assertThat(cluster.getApi().readMetric("upstream_objects_total")).isEqualTo(fetchedCount);

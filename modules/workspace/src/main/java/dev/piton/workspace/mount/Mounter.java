@@ -1,10 +1,10 @@
 package dev.piton.workspace.mount;
 
-import dev.piton.model.ChangesetId;
-import org.jspecify.annotations.Nullable;
 import dev.piton.model.Changeset;
+import dev.piton.model.ChangesetId;
 import dev.piton.model.TreeValue;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Acts on the directory that a job has opened last as its command's target. */
 public interface Mounter {
@@ -17,8 +17,8 @@ public interface Mounter {
   void detachMount();
 
   /**
-   * Precedes an attempt to mount. A job that then loses its host repeats the command, and may find its
-   * own mount.
+   * Precedes an attempt to mount. A job that then loses its host repeats the command, and may find
+   * its own mount.
    */
   void announceChangeset(ChangesetId changeset);
 

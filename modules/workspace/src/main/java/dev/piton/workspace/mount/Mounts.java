@@ -56,7 +56,8 @@ public final class Mounts {
       mounter.announceChangeset(id);
       boolean isCreated = target.wasAbsent() && parent.createDirectory(name, 0777);
       try {
-        while (!attachMount(parent, target, () -> mounter.attachMount(changeset, expectedValues, state))) {
+        while (!attachMount(
+            parent, target, () -> mounter.attachMount(changeset, expectedValues, state))) {
           removeResumedMount(repository, parent, target, mounter);
         }
       } catch (RuntimeException e) {
@@ -71,13 +72,15 @@ public final class Mounts {
 
   private static @Nullable Base findMountedBase(Directory parent, String name) {
     try (LockedWorkspace workspace = LockedWorkspace.lockChild(parent, name)) {
-      WorkspaceState state = workspace != null && workspace.isMount() ? workspace.recoverState() : null;
+      WorkspaceState state =
+          workspace != null && workspace.isMount() ? workspace.recoverState() : null;
       return state == null ? null : state.base();
     }
   }
 
   /** The lock keeps out a checkout or another mount of the same directory. */
-  private static boolean attachMount(Directory parent, CheckoutTarget target, BooleanSupplier attachment) {
+  private static boolean attachMount(
+      Directory parent, CheckoutTarget target, BooleanSupplier attachment) {
     try (LockedWorkspace directory = LockedWorkspace.lockChild(parent, getName(target))) {
       if (directory == null) {
         throw new WorkspaceException(target.getPath() + " exists and is not a directory");

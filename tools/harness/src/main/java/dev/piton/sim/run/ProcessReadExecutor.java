@@ -52,7 +52,8 @@ public final class ProcessReadExecutor implements ReadExecutor, AutoCloseable {
       """
       revision=$1; shift
       "$0" mount --json --rev "$revision" -- mounted "$@" || exit
-      mkdir files && cd mounted && errors=$(LC_ALL=C cp -RPf --parents -t ../files -- "$@" 2>&1) && exit
+      mkdir files && cd mounted &&
+        errors=$(for path; do LC_ALL=C cp -RPf --parents -t ../files -- "$path" 2>&1 || exit; done) && exit
       printf '%s\\n' "$errors" >&2
       printf '%s\\n' "$errors" | grep -qv 'Input/output error$' && exit 99
       exit 4
@@ -168,7 +169,12 @@ public final class ProcessReadExecutor implements ReadExecutor, AutoCloseable {
   private List<String> beginCommand(TraceEvent.Read read, @Nullable ChangesetId pinned) {
     if (usesMounts && read.operation() == Operation.CHECKOUT) {
       return new ArrayList<>(
-          List.of("/bin/sh", "-c", MOUNT_SCRIPT, executable.toString(), Objects.toString(pinned, "main")));
+          List.of(
+              "/bin/sh",
+              "-c",
+              MOUNT_SCRIPT,
+              executable.toString(),
+              Objects.toString(pinned, "main")));
     }
     List<String> command =
         new ArrayList<>(List.of(executable.toString(), read.operation().getWireName()));

@@ -2,12 +2,12 @@ package dev.piton.sim.bench;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.piton.sim.local.MachineResources;
-import dev.piton.sim.history.Counters;
 import dev.piton.config.Role;
 import dev.piton.sim.bench.BenchmarkReport.Comparison;
 import dev.piton.sim.bench.BenchmarkReport.Figure;
+import dev.piton.sim.history.Counters;
 import dev.piton.sim.local.ClusterFixture;
+import dev.piton.sim.local.MachineResources;
 import dev.piton.sim.report.LatencyRecorder;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -32,8 +32,10 @@ public final class MountBenchmark {
   private static final Duration COLD_ROUND_TRIP = Duration.ofMillis(2);
 
   private static final String MOUNT = "\"$PITON\" mount job --rev $TIP %s >/dev/null; cd job; %s";
-  private static final String CHECKOUT = "\"$PITON\" checkout job --rev $TIP %s >/dev/null; (cd job; %s); rm -rf job";
-  private static final String TAR = "mkdir job; tar xf \"$WORK/tip.tar\" -C job; (cd job; %s); rm -rf job";
+  private static final String CHECKOUT =
+      "\"$PITON\" checkout job --rev $TIP %s >/dev/null; (cd job; %s); rm -rf job";
+  private static final String TAR =
+      "mkdir job; tar xf \"$WORK/tip.tar\" -C job; (cd job; %s); rm -rf job";
 
   /** What precedes each run of a method, untimed. */
   private interface Preparation {
@@ -55,7 +57,8 @@ public final class MountBenchmark {
   /** Starts each job's command line. */
   private String[] prefix = {};
 
-  private MountBenchmark(BenchmarkOptions options, CacheCluster cluster, MountJobs jobs, Consumer<String> progress) {
+  private MountBenchmark(
+      BenchmarkOptions options, CacheCluster cluster, MountJobs jobs, Consumer<String> progress) {
     this.options = options;
     this.cluster = cluster;
     this.jobs = jobs;
@@ -72,16 +75,22 @@ public final class MountBenchmark {
       new Commands(options.workDirectory(), Map.of())
           .runCommand(
               options.workDirectory(),
-              Commands.buildCommand(SHAPE, executable, "cluster", "up", fixture.getDirectory().toString()));
+              Commands.buildCommand(
+                  SHAPE, executable, "cluster", "up", fixture.getDirectory().toString()));
       CacheCluster cluster = new CacheCluster(options, fixture);
       MountJobs jobs =
-          new MountJobs(options, cluster.createCommands(Role.HOST), fixture.openClient(fixture.getUrl(Role.REGION)));
+          new MountJobs(
+              options,
+              cluster.createCommands(Role.HOST),
+              fixture.openClient(fixture.getUrl(Role.REGION)));
       // Fails before the import if mounts are unavailable.
       jobs.runScript("\"$PITON\" mount job");
       progress.accept("Importing " + options.repository());
       cluster
           .createCommands(Role.STORE)
-          .runCommand(options.workDirectory(), List.of(executable, "import", origin.directory().toString()));
+          .runCommand(
+              options.workDirectory(),
+              List.of(executable, "import", origin.directory().toString()));
       jobs.prepareFiles(origin);
       var _ = fixture.waitUntilIdle(Benchmark.IDLE_TIMEOUT);
       MountBenchmark benchmark = new MountBenchmark(options, cluster, jobs, progress);
@@ -116,9 +125,11 @@ public final class MountBenchmark {
     Map<String, TimedRun> runs = new LinkedHashMap<>();
     String file = MountJobs.PROJECT + "/Makefile";
     runs.put("piton", () -> jobs.runScript("exec \"$PITON\" mount job --rev $TIP").durationNanos());
-    runs.put("cat", () -> jobs.runScript("exec \"$PITON\" cat " + file + " --rev $TIP").durationNanos());
+    runs.put(
+        "cat", () -> jobs.runScript("exec \"$PITON\" cat " + file + " --rev $TIP").durationNanos());
     runs.put("empty_container", () -> jobs.runScript("exec true").durationNanos());
-    comparisons.add(TimedRun.compareRuns("mount_usable", runs, options.sampleCount(), jobs.getFiles().size()));
+    comparisons.add(
+        TimedRun.compareRuns("mount_usable", runs, options.sampleCount(), jobs.getFiles().size()));
   }
 
   private void compareWholeJobs(String name, String reader, Preparation preparation)
@@ -137,7 +148,9 @@ public final class MountBenchmark {
     Map<String, String> steps = new LinkedHashMap<>();
     steps.put("mount_compile", "cd " + MountJobs.PROJECT + "; make -s; ./main; rm main *.o");
     steps.put("mount_rg", "rg --count --fixed-strings requireNonNull . | sort | cksum");
-    steps.put("mount_outputs", "mkdir outputs; cd outputs; seq 5000 | split -l 1 -a 4; ls | wc -l; cd ..; rm -r outputs");
+    steps.put(
+        "mount_outputs",
+        "mkdir outputs; cd outputs; seq 5000 | split -l 1 -a 4; ls | wc -l; cd ..; rm -r outputs");
     for (Map.Entry<String, String> step : steps.entrySet()) {
       jobs.runScript(MOUNT.formatted("", step.getValue()));
       compareMethods(
@@ -151,9 +164,13 @@ public final class MountBenchmark {
 
   private void compareSmallJobs(List<String> paths) throws IOException, InterruptedException {
     List<String> files =
-        jobs.getFiles().stream().filter(file -> paths.stream().anyMatch(path -> file.startsWith(path + "/"))).toList();
+        jobs.getFiles().stream()
+            .filter(file -> paths.stream().anyMatch(path -> file.startsWith(path + "/")))
+            .toList();
     String reader = jobs.createReader("small", files, 100);
-    String arguments = String.join(" ", paths.stream().map(path -> "'" + path.replace("'", "'\\''") + "'").toList());
+    String arguments =
+        String.join(
+            " ", paths.stream().map(path -> "'" + path.replace("'", "'\\''") + "'").toList());
     compareMethods(
         "mount_first_300",
         reader,
@@ -163,7 +180,8 @@ public final class MountBenchmark {
   }
 
   /** The host shares the job's core, and its helper, which it starts again, inherits that. */
-  private void compareOnOneCore(String readTenth, String readAll) throws IOException, InterruptedException {
+  private void compareOnOneCore(String readTenth, String readAll)
+      throws IOException, InterruptedException {
     String field = "Cpus_allowed_list:";
     String core =
         Files.readAllLines(Path.of("/proc/self/status")).stream()
@@ -184,13 +202,15 @@ public final class MountBenchmark {
     prefix = new String[0];
   }
 
-  private void compareColdHosts(String readTenth, String readAll) throws IOException, InterruptedException {
+  private void compareColdHosts(String readTenth, String readAll)
+      throws IOException, InterruptedException {
     String readOne = "cksum <" + MountJobs.PROJECT + "/Makefile";
     compareMethods(
         "mount_cold_usable",
         readOne,
         MAX_COLD_SAMPLE_COUNT,
-        new Method("piton", MOUNT.formatted("", readOne).replace("--rev $TIP", ""), this::emptyHost));
+        new Method(
+            "piton", MOUNT.formatted("", readOne).replace("--rev $TIP", ""), this::emptyHost));
     compareMethods(
         "mount_cold_tenth",
         readTenth,
@@ -224,30 +244,44 @@ public final class MountBenchmark {
         if (!method.name().equals("tar") && !result.output().equals(expected)) {
           throw new IOException("method=" + method.name() + " of " + name + " read wrong files");
         }
-        latencies.computeIfAbsent(method, _ -> new LatencyRecorder()).addNanos(result.durationNanos());
+        latencies
+            .computeIfAbsent(method, _ -> new LatencyRecorder())
+            .addNanos(result.durationNanos());
         if (before != null) {
           readHostCounters()
-              .forEach((key, value) -> counts.merge(key, (value - requireNonNull(before.get(key))) / sampleCount, Double::sum));
+              .forEach((key, value) ->
+                  counts.merge(
+                      key, (value - requireNonNull(before.get(key))) / sampleCount, Double::sum));
         }
       }
     }
     List<Figure> figures =
-        latencies.entrySet().stream().map(entry -> Figure.ofMedian(entry.getValue(), entry.getKey().name())).toList();
+        latencies.entrySet().stream()
+            .map(entry -> Figure.ofMedian(entry.getValue(), entry.getKey().name()))
+            .toList();
     figures.getFirst().details().putAll(counts);
-    comparisons.add(Comparison.of(name, "p50 ms", figures.getFirst(), figures.subList(1, figures.size())));
+    comparisons.add(
+        Comparison.of(name, "p50 ms", figures.getFirst(), figures.subList(1, figures.size())));
   }
 
   private Map<String, Double> readHostCounters() throws IOException {
     return Map.of(
-        "host_cpu_ms", 1000 * cluster.readCpuSeconds(Role.HOST),
-        "fuse_requests", cluster.readCounter(Role.HOST, "fuse_requests"),
-        "upstream_requests", cluster.readCounter(Role.HOST, Counters.UPSTREAM_REQUESTS),
-        "upstream_mb", cluster.readCounter(Role.HOST, Counters.UPSTREAM_BYTES) / 1e6);
+        "host_cpu_ms",
+        1000 * cluster.readCpuSeconds(Role.HOST),
+        "fuse_requests",
+        cluster.readCounter(Role.HOST, "fuse_requests"),
+        "upstream_requests",
+        cluster.readCounter(Role.HOST, Counters.UPSTREAM_REQUESTS),
+        "upstream_mb",
+        cluster.readCounter(Role.HOST, Counters.UPSTREAM_BYTES) / 1e6);
   }
 
-  /** Ends the helper, and so its FUSE connection. The host keeps its objects and its compiled code. */
+  /**
+   * Ends the helper, and so its FUSE connection. The host keeps its objects and its compiled code.
+   */
   private void dropKernelCaches() throws IOException, InterruptedException {
-    for (ProcessHandle helper : cluster.getNode(Role.HOST).findProcess().orElseThrow().children().toList()) {
+    for (ProcessHandle helper :
+        cluster.getNode(Role.HOST).findProcess().orElseThrow().children().toList()) {
       helper.destroy();
       helper.onExit().join();
     }

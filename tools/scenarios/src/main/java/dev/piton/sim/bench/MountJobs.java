@@ -44,7 +44,8 @@ final class MountJobs {
   private String tip = "";
 
   /** {@code client} does not go through the host, which therefore lacks what it lands. */
-  MountJobs(BenchmarkOptions options, Commands hostCommands, PitonClient client) throws IOException {
+  MountJobs(BenchmarkOptions options, Commands hostCommands, PitonClient client)
+      throws IOException {
     this.options = options;
     this.client = client;
     container = JobContainer.of(options.simulator(), options.executable());
@@ -57,10 +58,12 @@ final class MountJobs {
 
   /** Creates {@code $WORK/plain} and {@code $WORK/tip.tar} from Git, and lands {@link #PROJECT}. */
   void prepareFiles(GitOrigin origin) throws IOException, InterruptedException {
-    origin.runGit("archive", "-o", options.workDirectory().resolve("tip.tar").toString(), GitOrigin.MAIN);
+    origin.runGit(
+        "archive", "-o", options.workDirectory().resolve("tip.tar").toString(), GitOrigin.MAIN);
     runScript("mkdir \"$WORK/plain\" && tar xf \"$WORK/tip.tar\" -C \"$WORK/plain\"");
     FileCatalog.read(origin).files().stream()
-        .filter(path -> Files.isRegularFile(getPlainDirectory().resolve(path), LinkOption.NOFOLLOW_LINKS))
+        .filter(path ->
+            Files.isRegularFile(getPlainDirectory().resolve(path), LinkOption.NOFOLLOW_LINKS))
         .forEach(files::add);
     landFiles(createProject());
   }
@@ -75,14 +78,16 @@ final class MountJobs {
     for (int index = 0; index < HEADER_COUNT; index++) {
       project.put(
           "%s/include/%d/part%d.h".formatted(PROJECT, index, index),
-          "static inline int scale%d(int value) { return value * %d %% 1009; }\n".formatted(index, index + 2));
+          "static inline int scale%d(int value) { return value * %d %% 1009; }\n"
+              .formatted(index, index + 2));
       includes.append("#include \"part%d.h\"\n".formatted(index));
     }
     StringBuilder main = new StringBuilder(includes + "int main(void) {\n  int sum = 0;\n");
     for (int index = 0; index < SOURCE_FILE_COUNT; index++) {
       project.put(
           "%s/unit%d.c".formatted(PROJECT, index),
-          includes + "int compute%d(void) { return scale%d(%d); }\n".formatted(index, index, index + 1));
+          includes
+              + "int compute%d(void) { return scale%d(%d); }\n".formatted(index, index, index + 1));
       main.append("  int compute%d(void);\n  sum += compute%d();\n".formatted(index, index));
     }
     project.put(PROJECT + "/main.c", main + "  printf(\"%d\\n\", sum);\n}\n");
@@ -110,8 +115,12 @@ final class MountJobs {
       Files.createDirectories(requireNonNull(file.getParent()));
       Files.writeString(file, text.getValue());
     }
-    Change change = Change.of(client.readMain().changeset(), "Benchmark <benchmark@example.com>", "Edit", edits);
-    LandResult result = client.land(client.getCaller(), new LandRequest.OfChange(UUID.randomUUID().toString(), change));
+    Change change =
+        Change.of(
+            client.readMain().changeset(), "Benchmark <benchmark@example.com>", "Edit", edits);
+    LandResult result =
+        client.land(
+            client.getCaller(), new LandRequest.OfChange(UUID.randomUUID().toString(), change));
     if (!(result instanceof LandResult.Landed landed)) {
       throw new IOException("a land ended with result=" + result);
     }
@@ -130,7 +139,13 @@ final class MountJobs {
   String createReader(String name, List<String> candidates, int percent) throws IOException {
     List<String> chosen = new ArrayList<>(candidates);
     Collections.shuffle(chosen, new Random(percent));
-    chosen = chosen.stream().limit(Math.max(1, chosen.size() * percent / 100)).map(RepositoryPath::of).sorted().map(Object::toString).toList();
+    chosen =
+        chosen.stream()
+            .limit(Math.max(1, chosen.size() * percent / 100))
+            .map(RepositoryPath::of)
+            .sorted()
+            .map(Object::toString)
+            .toList();
     Files.write(options.workDirectory().resolve(name), String.join("\0", chosen).getBytes(UTF_8));
     return "xargs -0 cksum -- <\"$WORK/" + name + "\" | cksum";
   }
@@ -141,7 +156,8 @@ final class MountJobs {
   }
 
   /** The script starts in the job directory, and {@code $TIP} is main's tip. */
-  Commands.Result runScript(String script, String... prefix) throws IOException, InterruptedException {
+  Commands.Result runScript(String script, String... prefix)
+      throws IOException, InterruptedException {
     List<String> command =
         new ArrayList<>(
             container.wrapCommand(
@@ -149,10 +165,12 @@ final class MountJobs {
                 options.jobDirectory(),
                 requireNonNull(commands.variables().get("PITON_URL"))));
     command.add(1, options.workDirectory().toString());
-    Commands.Result result = commands.runCommand(options.jobDirectory(), Commands.buildCommand(command, prefix));
+    Commands.Result result =
+        commands.runCommand(options.jobDirectory(), Commands.buildCommand(command, prefix));
     FileOperations.deleteRecursively(options.jobDirectory().resolve("job"));
     if (!result.errors().isEmpty()) {
-      throw new IOException("script=" + script + " reported: " + result.errors().lines().findFirst().orElse(""));
+      throw new IOException(
+          "script=" + script + " reported: " + result.errors().lines().findFirst().orElse(""));
     }
     return result;
   }

@@ -1,6 +1,5 @@
 package dev.piton.sim.command;
 
-import dev.piton.sim.bench.MountBenchmark;
 import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.JsonOption;
 import dev.piton.cli.framework.Subcommand;
@@ -12,6 +11,7 @@ import dev.piton.sim.bench.BenchmarkOptions;
 import dev.piton.sim.bench.BenchmarkReport;
 import dev.piton.sim.bench.CacheBenchmark;
 import dev.piton.sim.bench.LandSections;
+import dev.piton.sim.bench.MountBenchmark;
 import dev.piton.sim.bench.Section;
 import dev.piton.sim.bench.StoreClients;
 import dev.piton.sim.bench.WorkspaceBenchmark;
@@ -142,7 +142,8 @@ final class BenchCommand implements Subcommand {
           "--backup needs --sections caches or workspaces, and --repository");
     }
     if (isMountsSection() && (isDeployment || !List.of(Section.MOUNTS).equals(sections))) {
-      throw PitonException.invalidRequest("the section mounts runs alone, and without --deployment");
+      throw PitonException.invalidRequest(
+          "the section mounts runs alone, and without --deployment");
     }
     JgitEnvironment.install(1);
     Consumer<String> steps = ReportOptions.createStepPrinter(invocation);
