@@ -19,6 +19,7 @@
     <module>modules/io</module>
     <module>modules/testing</module>
     <module>modules/query</module>
+    <module>modules/merge</module>
     <module>modules/client</module>
     <module>modules/pack</module>
     <module>modules/consensus</module>
@@ -83,6 +84,11 @@
       <dependency>
         <groupId>dev.piton</groupId>
         <artifactId>piton-query</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.piton</groupId>
+        <artifactId>piton-merge</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -8,7 +8,7 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>piton-query</artifactId>
-  <description>Blame, text diff, grep, three-way merge, rebase and revert on top of a Repository.</description>
+  <description>Blame, text diff, grep and rename detection on top of a Repository.</description>
 
   <dependencies>
     <dependency>

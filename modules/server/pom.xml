@@ -40,6 +40,10 @@
       <artifactId>piton-remote</artifactId>
     </dependency>
     <dependency>
+      <groupId>dev.piton</groupId>
+      <artifactId>piton-merge</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.github.luben</groupId>
       <artifactId>zstd-jni</artifactId>
     </dependency>

@@ -21,6 +21,10 @@
     </dependency>
     <dependency>
       <groupId>dev.piton</groupId>
+      <artifactId>piton-merge</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.piton</groupId>
       <artifactId>piton-testing</artifactId>
       <scope>test</scope>
     </dependency>

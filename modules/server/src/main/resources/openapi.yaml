@@ -985,8 +985,13 @@ components:
           description: With true, the change's proposer restores a draft that was discarded or replaced. With false, the caller has only another subject's rights.
         resolutions:
           type: array
-          description: One file for each conflicting path, without the markers of the merge. Needs the id from the conflict as onto.
-          items: {$ref: '#/components/schemas/FileEdit'}
+          description: One file for each conflicting path of each conflicting draft so far, without the markers of the merge. Needs the id from the conflict as onto.
+          items:
+            $ref: '#/components/schemas/FileEdit'
+            properties:
+              draft:
+                description: The draft from the conflict; by default the first that conflicts.
+                $ref: '#/components/schemas/Id'
     Revert:
       type: object
       required: [changeset]
@@ -1052,7 +1057,7 @@ components:
               type: string
               enum: [invalid_request, unauthenticated, forbidden, not_found, conflict, too_large, overloaded, unavailable]
             message: {type: string}
-            reason: {type: string, description: 'A cause on which a client can act: shutting_down or stale_version. More may follow.'}
+            reason: {type: string, description: 'A cause on which a client can act: shutting_down, stale_version or empty_rebase. More may follow.'}
             landed:
               type: string
               description: On every error of a land. After unknown, send the request again with the same key.
@@ -1085,5 +1090,8 @@ components:
                     type: [string, 'null']
             onto:
               description: The changeset onto which a rebase or a revert was tried.
+              $ref: '#/components/schemas/Id'
+            draft:
+              description: The draft of the stack that conflicts in a rebase, or the abandoned draft that a Piton-Draft-Key names.
               $ref: '#/components/schemas/Id'
             last_known: {$ref: '#/components/schemas/Id'}

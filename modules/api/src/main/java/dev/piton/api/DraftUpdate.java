@@ -20,8 +20,7 @@ public sealed interface DraftUpdate {
 
   /**
    * Completes a rebase: lists its {@link DraftService#stageDraft staged} drafts, lowest first. It
-   * is a CONFLICT unless {@code expectations} hold. The leader checks those, and the log omits
-   * them.
+   * is a CONFLICT unless {@code expectations} hold.
    */
   record Publish(
       List<Replacement> replacements,
@@ -55,8 +54,8 @@ public sealed interface DraftUpdate {
           List.of(new Expectation(status.draft(), status.openDraft())));
     }
 
-    public Publish withoutExpectations() {
-      return new Publish(replacements, droppedDrafts);
+    public Publish withExpectations(List<Expectation> newExpectations) {
+      return new Publish(replacements, droppedDrafts, newExpectations);
     }
 
     /** Returns the drafts that the rebase replaces or drops. */
@@ -80,8 +79,16 @@ public sealed interface DraftUpdate {
    */
   record Replacement(ChangesetId source, ChangesetId draft) {}
 
-  /** The change of {@code source} has {@code openDraft}, or no open draft if that is null. */
-  record Expectation(ChangesetId source, @Nullable ChangesetId openDraft) {}
+  /**
+   * The change of {@code source} has {@code openDraft}, or no open draft if that is null.
+   *
+   * @param revision unless null, the change also has this {@link ChangeRecord#revision}
+   */
+  record Expectation(ChangesetId source, @Nullable ChangesetId openDraft, @Nullable Long revision) {
+    public Expectation(ChangesetId source, @Nullable ChangesetId openDraft) {
+      this(source, openDraft, null);
+    }
+  }
 
   default void writeTo(Encoder encoder) {
     switch (this) {
@@ -90,7 +97,8 @@ public sealed interface DraftUpdate {
               List<Replacement> replacements,
               List<DroppedDraft> droppedDrafts,
               List<Expectation> expectations) -> {
-        int type = !expectations.isEmpty() ? 4 : droppedDrafts.isEmpty() ? 2 : 3;
+        boolean hasRevisions = expectations.stream().anyMatch(each -> each.revision() != null);
+        int type = hasRevisions ? 5 : !expectations.isEmpty() ? 4 : droppedDrafts.isEmpty() ? 2 : 3;
         encoder
             .writeByte(type)
             .writeList(
@@ -103,25 +111,29 @@ public sealed interface DraftUpdate {
               (each, output) ->
                   output.writeDigest(each.source().digest()).writeVarint(each.baseSequence()));
         }
-        if (type == 4) {
+        if (type >= 4) {
           encoder.writeList(
               expectations,
-              (each, output) ->
-                  output
-                      .writeDigest(each.source().digest())
-                      .writeOptional(
-                          each.openDraft(), (id, field) -> field.writeDigest(id.digest())));
+              (each, output) -> {
+                output
+                    .writeDigest(each.source().digest())
+                    .writeOptional(each.openDraft(), (id, field) -> field.writeDigest(id.digest()));
+                if (hasRevisions) {
+                  output.writeOptional(each.revision(), (value, field) -> field.writeVarint(value));
+                }
+              });
         }
       }
     }
   }
 
   static DraftUpdate readFrom(Decoder decoder) {
-    return switch (decoder.readByte()) {
+    int type = decoder.readByte();
+    return switch (type) {
       case 1 -> new Abandon(decoder.readChangesetId());
       case 2 -> new Publish(readReplacements(decoder));
       case 3 -> new Publish(readReplacements(decoder), readDroppedDrafts(decoder));
-      case 4 ->
+      case 4, 5 ->
           new Publish(
               readReplacements(decoder),
               readDroppedDrafts(decoder),
@@ -130,7 +142,9 @@ public sealed interface DraftUpdate {
                   Limits.MAX_STACK_DRAFT_COUNT,
                   input ->
                       new Expectation(
-                          input.readChangesetId(), input.readOptional(Decoder::readChangesetId))));
+                          input.readChangesetId(),
+                          input.readOptional(Decoder::readChangesetId),
+                          type == 5 ? input.readOptional(Decoder::readVarint) : null)));
       default -> throw new CorruptDataException("a draft update has an unknown type");
     };
   }

@@ -3,6 +3,9 @@ package dev.piton.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.piton.model.BlobId;
+import dev.piton.model.CorruptDataException;
+import dev.piton.model.Decoder;
+import dev.piton.model.Encoder;
 import dev.piton.model.FileMode;
 import dev.piton.model.GitCommitId;
 import dev.piton.model.RepositoryPath;
@@ -63,5 +66,38 @@ public sealed interface FileEdit {
       case TreeValue.Directory _ ->
           throw new IllegalArgumentException("path=" + path + " is a directory");
     };
+  }
+
+  default void writeTo(Encoder encoder) {
+    encoder.writePath(path()).writeBoolean(this instanceof Write);
+    if (this instanceof Write write) {
+      switch (write.content()) {
+        case Inline inline -> encoder.writeByte(0).writeBytes(inline.bytes());
+        case Uploaded uploaded -> encoder.writeByte(1).writeDigest(uploaded.id().digest());
+        case Submodule submodule -> submodule.commit().writeTo(encoder.writeByte(2));
+      }
+      encoder
+          .writeOptional(write.mode(), (mode, output) -> output.writeByte(mode.getCode()))
+          .writeOptional(write.copyFrom(), (path, output) -> output.writePath(path));
+    }
+  }
+
+  static FileEdit readFrom(Decoder decoder) {
+    RepositoryPath path = decoder.readPath();
+    if (!decoder.readBoolean()) {
+      return new Delete(path);
+    }
+    Content content =
+        switch (decoder.readByte()) {
+          case 0 -> new Inline(decoder.readBytes());
+          case 1 -> new Uploaded(new BlobId(decoder.readDigest()));
+          case 2 -> new Submodule(GitCommitId.readFrom(decoder));
+          default -> throw new CorruptDataException("a file edit has an unknown content type");
+        };
+    return new Write(
+        path,
+        content,
+        decoder.readOptional(input -> FileMode.fromCode(input.readByte())),
+        decoder.readOptional(Decoder::readPath));
   }
 }

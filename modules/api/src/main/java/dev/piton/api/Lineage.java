@@ -21,18 +21,24 @@ import org.jspecify.annotations.Nullable;
  *
  * @param predecessor the draft that this one rewrites; null only for {@link Kind#ORIGINAL}
  * @param reverts the changeset that this draft undoes
+ * @param hasCollision whether a resolution has decided between two files at one path, so that a
+ *     file which the draft modifies may have become another
  */
-public record Lineage(Kind kind, @Nullable ChangesetId predecessor, @Nullable ChangesetId reverts) {
+public record Lineage(
+    Kind kind,
+    @Nullable ChangesetId predecessor,
+    @Nullable ChangesetId reverts,
+    boolean hasCollision) {
   /** The first draft of a change that is no revert. */
-  public static final Lineage ORIGINAL = new Lineage(Kind.ORIGINAL, null, null);
+  public static final Lineage ORIGINAL = new Lineage(Kind.ORIGINAL, null, null, false);
 
-  /** Present on a changeset that landed several drafts at once. */
-  public static final String SQUASHED_KEY = "squashed";
+  private static final String SQUASHED_KEY = "squashed";
 
   private static final String PROPOSER_KEY = "proposer";
   private static final String PREDECESSOR_KEY = "predecessor";
   private static final String REWRITE_KEY = "rewrite";
   private static final String REVERTS_KEY = "reverts";
+  private static final String COLLISION_KEY = "collision";
 
   /** The whole message of a revert before release 0.7.0, which recorded nothing else. */
   private static final Pattern LEGACY_REVERT_MESSAGE =
@@ -63,17 +69,22 @@ public record Lineage(Kind kind, @Nullable ChangesetId predecessor, @Nullable Ch
   }
 
   public static Lineage ofRevert(ChangesetId reverted) {
-    return new Lineage(Kind.ORIGINAL, null, reverted);
+    return new Lineage(Kind.ORIGINAL, null, reverted, false);
   }
 
-  /** Returns the lineage of a rewrite of {@code predecessor}, which reverts what that does. */
+  /** Returns the lineage of a rewrite of {@code predecessor}, which inherits its facts. */
   public static Lineage ofRewrite(Repository repository, Kind kind, ChangesetId predecessor) {
-    return new Lineage(kind, predecessor, findReverted(repository.readChangeset(predecessor)));
+    Changeset draft = repository.readChangeset(predecessor);
+    return new Lineage(kind, predecessor, findReverted(draft), hasCollision(draft));
+  }
+
+  public Lineage withCollision() {
+    return new Lineage(kind, predecessor, reverts, true);
   }
 
   /** Returns the extensions of a draft of a change that {@code proposer} started. */
   public Map<String, String> toExtensions(String proposer) {
-    Map<String, String> extensions = createLandExtensions(proposer, reverts);
+    Map<String, String> extensions = createExtensions(proposer, reverts, hasCollision);
     if (predecessor != null) {
       extensions.put(PREDECESSOR_KEY, predecessor.toString());
       extensions.put(REWRITE_KEY, kind.getWireName());
@@ -81,12 +92,28 @@ public record Lineage(Kind kind, @Nullable ChangesetId predecessor, @Nullable Ch
     return extensions;
   }
 
-  /** Returns the extensions of a changeset that is landed from a draft. */
-  public static Map<String, String> createLandExtensions(
-      String proposer, @Nullable ChangesetId reverts) {
+  /** Returns the extensions of the changeset as which {@code drafts} land: one, or a squash. */
+  public static Map<String, String> createLandExtensions(String proposer, List<Changeset> drafts) {
+    boolean isSquash = drafts.size() > 1;
+    Map<String, String> extensions =
+        createExtensions(
+            proposer,
+            isSquash ? null : findReverted(drafts.getFirst()),
+            drafts.stream().anyMatch(Lineage::hasCollision));
+    if (isSquash) {
+      extensions.put(SQUASHED_KEY, "true");
+    }
+    return extensions;
+  }
+
+  private static Map<String, String> createExtensions(
+      String proposer, @Nullable ChangesetId reverts, boolean hasCollision) {
     Map<String, String> extensions = new HashMap<>(Map.of(PROPOSER_KEY, proposer));
     if (reverts != null) {
       extensions.put(REVERTS_KEY, reverts.toString());
+    }
+    if (hasCollision) {
+      extensions.put(COLLISION_KEY, "true");
     }
     return extensions;
   }
@@ -104,12 +131,16 @@ public record Lineage(Kind kind, @Nullable ChangesetId predecessor, @Nullable Ch
         : description.subject();
   }
 
-  /** Returns the predecessor of {@code draft} if it is a {@link Kind#REBASE}, or null. */
-  public static @Nullable ChangesetId findRebaseSource(Changeset draft) {
+  /** Returns the predecessor of {@code draft} if it is a rewrite of {@code kind}, or null. */
+  public static @Nullable ChangesetId findPredecessor(Changeset draft, Kind kind) {
     Map<String, String> extensions = draft.description().extensions();
-    return Kind.REBASE.getWireName().equals(extensions.get(REWRITE_KEY))
-        ? findPredecessor(draft)
+    return kind.getWireName().equals(extensions.get(REWRITE_KEY))
+        ? parseId(extensions.get(PREDECESSOR_KEY))
         : null;
+  }
+
+  public static boolean hasCollision(Changeset changeset) {
+    return changeset.description().extensions().containsKey(COLLISION_KEY);
   }
 
   /** Returns whether the drafts below {@link Description#draft} also landed as this changeset. */
@@ -142,7 +173,8 @@ public record Lineage(Kind kind, @Nullable ChangesetId predecessor, @Nullable Ch
     encoder
         .writeByte(Kind.KINDS.indexOf(kind))
         .writeOptional(predecessor, (id, output) -> output.writeDigest(id.digest()))
-        .writeOptional(reverts, (id, output) -> output.writeDigest(id.digest()));
+        .writeOptional(reverts, (id, output) -> output.writeDigest(id.digest()))
+        .writeBoolean(hasCollision);
   }
 
   public static Lineage readFrom(Decoder decoder) {
@@ -151,6 +183,7 @@ public record Lineage(Kind kind, @Nullable ChangesetId predecessor, @Nullable Ch
     return new Lineage(
         Kind.KINDS.get(code),
         decoder.readOptional(Decoder::readChangesetId),
-        decoder.readOptional(Decoder::readChangesetId));
+        decoder.readOptional(Decoder::readChangesetId),
+        decoder.readBoolean());
   }
 }

@@ -11,8 +11,6 @@ import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The stored form of {@link Caller#draftKey}. A stored key names one listed draft permanently. */
@@ -25,11 +23,6 @@ public final class StoredDraftKeys {
 
   /** A key with this prefix names its subject's draft whatever the author is, too. */
   public static final String EXACT_PREFIX = "piton-exact:";
-
-  private static final String ABANDONED_FORMAT =
-      "Piton-Draft-Key names draft=%s, which is abandoned";
-  private static final Pattern ABANDONED_PATTERN =
-      Pattern.compile(ABANDONED_FORMAT.formatted("([0-9a-f]{64})"));
 
   private StoredDraftKeys() {}
 
@@ -95,16 +88,8 @@ public final class StoredDraftKeys {
         draft.files());
   }
 
-  /** Returns the rejection of a request whose key names the abandoned {@code draft}. */
-  public static PitonException createAbandonedError(ChangesetId draft) {
-    return PitonException.invalidRequest(ABANDONED_FORMAT.formatted(draft));
-  }
-
-  /**
-   * Returns the draft that {@code error} names if it is a {@link #createAbandonedError}, or null.
-   */
+  /** Returns the draft of an {@link AbandonedDraftException}, or null for any other error. */
   public static @Nullable ChangesetId findAbandonedDraft(PitonException error) {
-    Matcher matcher = ABANDONED_PATTERN.matcher(String.valueOf(error.getMessage()));
-    return matcher.matches() ? ChangesetId.parse(matcher.group(1)) : null;
+    return error instanceof AbandonedDraftException abandoned ? abandoned.getDraft() : null;
   }
 }

@@ -3,7 +3,6 @@ package dev.piton.client;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Caller;
-import dev.piton.api.FileEdit;
 import dev.piton.api.Revision;
 import dev.piton.api.query.AuthorRights;
 import dev.piton.api.query.BlameResult;
@@ -15,6 +14,8 @@ import dev.piton.api.query.LogOptions;
 import dev.piton.api.query.LogPage;
 import dev.piton.api.query.PageRequest;
 import dev.piton.api.query.Queries;
+import dev.piton.api.query.Resolution;
+import dev.piton.api.query.Rewrites;
 import dev.piton.api.query.ShowPage;
 import dev.piton.api.query.WatchListener;
 import dev.piton.client.protocol.Bodies;
@@ -44,7 +45,7 @@ import org.jspecify.annotations.Nullable;
  * }
  * }
  */
-public final class PitonClient extends HttpRepository implements Queries, AutoCloseable {
+public final class PitonClient extends HttpRepository implements Queries, Rewrites, AutoCloseable {
   private static final Duration WATCH_STALL_TIMEOUT = Duration.ofSeconds(12);
 
   /** For work whose duration follows its input, such as a rebase. */
@@ -187,11 +188,11 @@ public final class PitonClient extends HttpRepository implements Queries, AutoCl
       Caller caller,
       ChangesetId draft,
       Revision onto,
-      List<FileEdit> resolutions,
+      List<Resolution> resolutions,
       AuthorRights rights) {
     ContentUploader uploader = new ContentUploader(this, caller);
     List<Bodies.File> files =
-        resolutions.stream().map(edit -> Bodies.File.of(edit, uploader)).toList();
+        resolutions.stream().map(each -> Bodies.File.of(each, uploader)).toList();
     uploader.flushBatch();
     // A retry onto a newer tip would be another draft. With resolutions, the node requires an id.
     Revision pinned = files.isEmpty() ? new Revision.Id(onto.resolveId(this)) : onto;

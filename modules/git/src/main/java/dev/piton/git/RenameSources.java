@@ -3,7 +3,7 @@ package dev.piton.git;
 import dev.piton.model.FileMode;
 import dev.piton.model.Limits;
 import dev.piton.model.RepositoryPath;
-import dev.piton.query.merge.RenameDetector;
+import dev.piton.query.rename.RenameDetector;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;

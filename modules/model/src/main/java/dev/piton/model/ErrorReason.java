@@ -11,7 +11,9 @@ public enum ErrorReason {
   /** A draining node has rejected a request that it had not begun. */
   SHUTTING_DOWN,
   /** Another operation or an election has followed the version that the request expected. */
-  STALE_VERSION;
+  STALE_VERSION,
+  /** A rebase leaves no draft, because its {@code onto} has every edit of the stack. */
+  EMPTY_REBASE;
 
   public String getWireName() {
     return name().toLowerCase(Locale.ROOT);

@@ -1,13 +1,10 @@
 package dev.piton.query;
 
 import dev.piton.api.BlameRanges;
-import dev.piton.api.Caller;
-import dev.piton.api.FileEdit;
 import dev.piton.api.MainRequest;
 import dev.piton.api.Repository;
 import dev.piton.api.RequestContext;
 import dev.piton.api.Revision;
-import dev.piton.api.query.AuthorRights;
 import dev.piton.api.query.BlameResult;
 import dev.piton.api.query.DiffPage;
 import dev.piton.api.query.DraftPathsPage;
@@ -21,15 +18,12 @@ import dev.piton.api.query.ShowPage;
 import dev.piton.api.query.WatchListener;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.RepositoryPath;
-import dev.piton.query.merge.DraftRewriter;
-import dev.piton.query.merge.MergeMemory;
 import dev.piton.query.read.Proposers;
 import dev.piton.query.read.Snapshot;
 import dev.piton.query.watch.WatchService;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Implements {@link Queries} from the primitives of a repository. A node has one instance, which
@@ -41,7 +35,7 @@ public final class RepositoryQueries implements Queries {
   private final ChangesetQueries changesets;
   private final LogQueries logs;
   private final WatchService watches;
-  private final DraftRewriter drafts;
+
   private final DraftPaths draftPaths;
 
   /** Cursors are valid within {@code epoch} only. */
@@ -51,7 +45,7 @@ public final class RepositoryQueries implements Queries {
     changesets = new ChangesetQueries(repository, epoch);
     logs = new LogQueries(repository, trees, epoch);
     watches = new WatchService(repository);
-    drafts = new DraftRewriter(repository);
+
     draftPaths = new DraftPaths(repository, epoch);
   }
 
@@ -121,45 +115,6 @@ public final class RepositoryQueries implements Queries {
   @Override
   public void watchChangesets(Revision after, List<RepositoryPath> paths, WatchListener listener) {
     watches.watchChangesets(watches.resolveSequence(after), selectPaths(paths), listener);
-  }
-
-  @Override
-  public ChangesetId rebaseDraft(
-      Caller caller,
-      ChangesetId draft,
-      Revision onto,
-      List<FileEdit> resolutions,
-      AuthorRights rights) {
-    caller.checkCanWrite();
-    if (!resolutions.isEmpty()) {
-      Queries.checkPinned(onto);
-    }
-    return MergeMemory.runRebase(
-        repository,
-        draft,
-        () ->
-            drafts.rebaseDraft(
-                caller,
-                draft,
-                Snapshot.resolveRevision(repository, onto),
-                resolutions,
-                List.of(),
-                rights));
-  }
-
-  @Override
-  public ChangesetId revertChangeset(
-      Caller caller, ChangesetId changeset, Revision onto, @Nullable String author) {
-    caller.checkCanWrite();
-    return MergeMemory.runRevert(
-        repository,
-        changeset,
-        () ->
-            drafts.revertChangeset(
-                caller,
-                changeset,
-                Snapshot.resolveRevision(repository, onto),
-                author == null ? caller.subject() : author));
   }
 
   private static List<RepositoryPath> selectPaths(List<RepositoryPath> paths) {

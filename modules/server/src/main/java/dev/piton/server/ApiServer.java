@@ -137,7 +137,7 @@ final class ApiServer implements AutoCloseable {
             new ReadEndpoints(repository).getRoutes(),
             new QueryEndpoints(repository, queries).getRoutes(),
             new WatchEndpoint(repository, queries, backend.getHistory()).getRoutes(),
-            new WriteEndpoints(repository, queries).getRoutes(),
+            new WriteEndpoints(repository).getRoutes(),
             new GitEndpoints(repository).getRoutes(),
             new RpcEndpoints(repository, backend.getFeedSource()).getRoutes(),
             new NodeEndpoints(backend::getStatus, backend.getHistory(), tokenVerifier, registry)

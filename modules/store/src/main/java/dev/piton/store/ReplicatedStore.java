@@ -3,6 +3,7 @@ package dev.piton.store;
 import dev.piton.api.Blame;
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
+import dev.piton.api.ChangeRecord;
 import dev.piton.api.Deadline;
 import dev.piton.api.DraftService;
 import dev.piton.api.FeedEvent;
@@ -106,7 +107,7 @@ final class ReplicatedStore implements Store {
                 options.dataDirectory(), options.diskReserveBytes(), log::isLogFull, counters),
             counters);
     ChangeLocks changeLocks = new ChangeLocks();
-    drafts = new StoreDrafts(this, storage, logClient, router, uploader, admission, changeLocks);
+    drafts = new StoreDrafts(storage, logClient, router, uploader, admission, changeLocks);
     lander =
         new ReplicaLander(storage, logClient, router, uploader, admission, changeLocks, counters);
     replica = new ReadOnlyReplica(storage, machine.getTips(), logClient, counters);
@@ -127,6 +128,7 @@ final class ReplicatedStore implements Store {
     gitReplica.addHandlers(services.getRegistry());
     gitIndex = new ReplicaGitIndex(replica, gitReplica);
     gitIndex.addHandlers(services.getRegistry());
+    services.getRegistry().addHandler(ChangeRecord.READ, (_, ids) -> drafts.readChanges(ids));
     versionThread =
         Thread.ofVirtual().name("piton-cluster-version").start(this::awaitHistoryAndVersion);
   }

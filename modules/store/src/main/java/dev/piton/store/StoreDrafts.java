@@ -2,6 +2,7 @@ package dev.piton.store;
 
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
+import dev.piton.api.ChangeRecord;
 import dev.piton.api.ClusterVersion;
 import dev.piton.api.Deadline;
 import dev.piton.api.DraftEvents;
@@ -13,7 +14,6 @@ import dev.piton.api.DraftUpdate;
 import dev.piton.api.Repository;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Limits;
-import dev.piton.query.merge.LegacyPublications;
 import dev.piton.store.land.Admission;
 import dev.piton.store.land.ChangeLocks;
 import dev.piton.store.land.DraftUpdater;
@@ -21,11 +21,14 @@ import dev.piton.store.land.DraftWriter;
 import dev.piton.store.land.Uploader;
 import dev.piton.store.replication.LeaderRouter;
 import dev.piton.store.replication.LogClient;
+import dev.piton.store.storage.ChangeTable;
 import dev.piton.store.storage.DraftSearch;
 import dev.piton.store.storage.Storage;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * A store's draft index: reads are local after a read index, and writes go to the leader.
@@ -40,7 +43,6 @@ final class StoreDrafts implements DraftService {
   private final DraftUpdater updater;
 
   StoreDrafts(
-      Repository repository,
       Storage storage,
       LogClient logClient,
       LeaderRouter router,
@@ -53,13 +55,7 @@ final class StoreDrafts implements DraftService {
 
     writer = new DraftWriter(storage, logClient, uploader, admission);
 
-    updater =
-        new DraftUpdater(
-            storage,
-            logClient,
-            admission,
-            locks,
-            (caller, publish) -> LegacyPublications.checkPublication(repository, caller, publish));
+    updater = new DraftUpdater(storage, logClient, admission, locks);
   }
 
   @Override
@@ -70,9 +66,17 @@ final class StoreDrafts implements DraftService {
 
   @Override
   public List<DraftStatus> readStatuses(List<ChangesetId> drafts) {
+    Map<ChangesetId, ChangeRecord> records = ChangeRecord.indexByMember(readChanges(drafts));
+    return drafts.stream()
+        .flatMap(draft -> Stream.ofNullable(records.get(draft)).map(each -> each.getStatus(draft)))
+        .toList();
+  }
+
+  /** Implements {@link ChangeRecord#READ}. */
+  List<ChangeRecord> readChanges(List<ChangesetId> drafts) {
     Limits.checkLimit("drafts count", drafts.size(), MAX_STATUS_COUNT);
     logClient.awaitReadIndex();
-    return storage.getDrafts().readStatuses(drafts, storage.getObjects());
+    return new ChangeTable(storage).readRecords(drafts);
   }
 
   @Override
@@ -105,12 +109,25 @@ final class StoreDrafts implements DraftService {
         leader -> leader.getDrafts().stageDraft(caller, toForwarded(change)));
   }
 
-  /** The leader may still run release 0.6.0. */
   private Change toForwarded(Change change) {
+    return mayHaveEarlierLeader() ? change.withLineage(null) : change;
+  }
+
+  private DraftUpdate toForwarded(DraftUpdate update) {
+    return update instanceof DraftUpdate.Publish publish && mayHaveEarlierLeader()
+        ? publish.withExpectations(
+            publish.expectations().stream()
+                .map(each -> new DraftUpdate.Expectation(each.source(), each.openDraft()))
+                .toList())
+        : update;
+  }
+
+  /** A leader of release 0.6.0 cannot decode a lineage or a revision. */
+  private boolean mayHaveEarlierLeader() {
     if (logClient.getClusterVersion() < ClusterVersion.V7) {
       logClient.awaitReadIndex();
     }
-    return logClient.getClusterVersion() < ClusterVersion.V7 ? change.withLineage(null) : change;
+    return logClient.getClusterVersion() < ClusterVersion.V7;
   }
 
   private ChangesetId routeDraft(
@@ -128,13 +145,19 @@ final class StoreDrafts implements DraftService {
   @Override
   public void updateDrafts(Caller caller, DraftUpdate update) {
     caller.checkCanWrite();
+    if (update instanceof DraftUpdate.Publish publish
+        && !publish.droppedDrafts().isEmpty()
+        && publish.expectations().stream()
+            .anyMatch(each -> each.revision() != null && each.openDraft() == null)) {
+      logClient.requireClusterVersion(ClusterVersion.V7, "the drop of a draft that is not open");
+    }
     router.routeRepeatable(
         () -> {
           updater.updateDrafts(caller, update);
           return update;
         },
         leader -> {
-          leader.getDrafts().updateDrafts(caller, update);
+          leader.getDrafts().updateDrafts(caller, toForwarded(update));
           return update;
         },
         Deadline.after(LogClient.COMMIT_TIMEOUT));

@@ -21,12 +21,11 @@ import dev.piton.api.LandRequest;
 import dev.piton.api.Revision;
 import dev.piton.api.Scope;
 import dev.piton.api.SettledLandException;
+import dev.piton.merge.DraftRewriter;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
-import dev.piton.query.merge.DraftRewriter;
-import dev.piton.query.read.Snapshot;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -42,7 +41,6 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The rules that concern all drafts of a change, through real rebases. */
@@ -225,39 +223,6 @@ class ChangeLifecycleTest extends ClusterTestBase {
     assertThat(listOpenIds()).containsExactly(resolution.replacements().getFirst().draft(), upper);
   }
 
-  /** A node of release 0.3.0 sends no expectations. The lower draft changed after its check. */
-  @ParameterizedTest
-  @CsvSource({"resolved, false", "dropped, false", "rebased, true", "conflicting, true"})
-  void leaderChecksAPublicationWithoutExpectations(String lowerState, boolean isAccepted) {
-    ChangesetId lower = createDraft("f");
-    ChangesetId upper = store.createDraft(ADMIN, createChange(lower, writeText("g", "1")));
-    ChangesetId onto =
-        lowerState.equals("conflicting") ? landOnTip(store, writeText("f", "main")) : advanceMain();
-    DraftUpdate.Replacement staged = stageReplacement(lower, onto, "1").replacements().getFirst();
-    ChangesetId top =
-        store.getDrafts().stageDraft(ADMIN, createChange(staged.draft(), writeText("g", "1")));
-    store
-        .getDrafts()
-        .updateDrafts(
-            ADMIN,
-            lowerState.equals("dropped")
-                ? new DraftUpdate.Publish(
-                    List.of(), List.of(new DraftUpdate.DroppedDraft(lower, 1)))
-                : stageReplacement(
-                    lower, advanceMain(), lowerState.equals("rebased") ? "1" : "resolved"));
-    List<ChangesetId> openIds = listOpenIds();
-
-    assertThat(
-            store
-                .getDrafts()
-                .tryPublishDrafts(
-                    QUEUE,
-                    new DraftUpdate.Publish(
-                        List.of(staged, new DraftUpdate.Replacement(upper, top)))))
-        .isEqualTo(isAccepted);
-    assertThat(listOpenIds()).isEqualTo(isAccepted ? List.of(top, staged.draft()) : openIds);
-  }
-
   @Test
   void statusIsOneSnapshotDuringAnAbandon() {
     for (int index = 0; index < 100; index++) {
@@ -422,11 +387,7 @@ class ChangeLifecycleTest extends ClusterTestBase {
     try {
       return Optional.of(request.get());
     } catch (PitonException e) {
-      assertThat(e.getCode())
-          .isEqualTo(
-              String.valueOf(e.getMessage()).contains("is closed")
-                  ? ErrorCode.CONFLICT
-                  : ErrorCode.INVALID_REQUEST);
+      assertThat(e.getCode()).isEqualTo(ErrorCode.INVALID_REQUEST);
       return Optional.empty();
     }
   }
@@ -440,9 +401,7 @@ class ChangeLifecycleTest extends ClusterTestBase {
   }
 
   private ChangesetId rebaseDraft(Caller caller, ChangesetId draft, ChangesetId onto) {
-    return new DraftRewriter(store)
-        .rebaseDraft(
-            caller, draft, Snapshot.resolveRevision(store, new Revision.Id(onto)), List.of());
+    return new DraftRewriter(store).rebaseDraft(caller, draft, new Revision.Id(onto), List.of());
   }
 
   private void abandonDraft(ChangesetId draft) {

@@ -51,7 +51,6 @@ class DraftIndexModelTest extends ClusterTestBase {
   private final List<Map<Repository, ChangesetId>> drafts = new ArrayList<>();
 
   private final Map<ChangesetId, String> messages = new HashMap<>();
-  private int legacyRejectionCount;
 
   @Test
   void matchesModel() throws IOException {
@@ -89,7 +88,7 @@ class DraftIndexModelTest extends ClusterTestBase {
     assertThat(DraftState.values())
         .allSatisfy(
             state -> assertThat(listAll(model, DraftQuery.of(state))).hasSizeGreaterThan(20));
-    assertThat(legacyRejectionCount).isPositive();
+
     Path workDirectory = Files.createDirectory(directory.resolve("work"));
     cluster.getLeader().saveCheckpoint(StorageVerifier.getCheckpointDirectory(workDirectory));
     assertThat(RecordingListener.listProblems(workDirectory)).isEmpty();
@@ -115,12 +114,10 @@ class DraftIndexModelTest extends ClusterTestBase {
             ChangesetId staged = repository.getDrafts().stageDraft(caller, change);
             DraftStatus status = repository.getDrafts().readStatuses(List.of(draft)).getFirst();
             DraftUpdate.Publish publish = DraftUpdate.Publish.ofReplacement(status, staged);
-            if (action == 6 && repository.equals(model)) {
-              checkLegacyPublication(caller, status);
-            }
+
             repository
                 .getDrafts()
-                .updateDrafts(caller, action == 6 ? publish.withoutExpectations() : publish);
+                .updateDrafts(caller, action == 6 ? publish.withExpectations(List.of()) : publish);
             created.put(repository, staged);
           }
           case 7 -> repository.getDrafts().updateDrafts(caller, new DraftUpdate.Abandon(draft));
@@ -143,19 +140,6 @@ class DraftIndexModelTest extends ClusterTestBase {
     if (!created.isEmpty()) {
       drafts.add(created);
       created.values().forEach(id -> messages.put(id, name));
-    }
-  }
-
-  /**
-   * The leader checks a publication without expectations. No two drafts here have equal content.
-   */
-  private void checkLegacyPublication(Caller caller, DraftStatus status) {
-    if (!status.owner().equals(caller.subject())
-        && status.openDraft() != null
-        && status.state() != DraftState.OPEN
-        && status.state() != DraftState.ABANDONED) {
-      legacyRejectionCount++;
-      throw PitonException.invalidRequest("the open draft has other content");
     }
   }
 

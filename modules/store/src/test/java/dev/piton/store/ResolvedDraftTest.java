@@ -14,6 +14,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
+import dev.piton.api.ChangeRecord;
 import dev.piton.api.DraftEntry;
 import dev.piton.api.DraftEvents;
 import dev.piton.api.DraftQuery;
@@ -22,12 +23,13 @@ import dev.piton.api.DraftUpdate;
 import dev.piton.api.FileEdit;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
+import dev.piton.api.Revision;
 import dev.piton.api.Scope;
 import dev.piton.api.query.AuthorRights;
+import dev.piton.api.query.Resolution;
+import dev.piton.merge.DraftRewriter;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.RepositoryPath;
-import dev.piton.query.merge.DraftRewriter;
-import dev.piton.query.read.Snapshot;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,7 +38,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -57,7 +58,7 @@ class ResolvedDraftTest extends ClusterTestBase {
     discardDraft(lower, onto);
     discardDraft(lower, onto);
     assertThat(listIds(DraftState.OPEN)).containsExactly(upper);
-    assertThat(listIds(DraftState.SUPERSEDED)).hasSize(1);
+    assertThat(listIds(DraftState.SUPERSEDED)).isEmpty();
 
     ChangesetId restored = landOnTip(store, deleteFile("f"));
     assertThatThrownBy(() -> rebaseDraft(ADMIN, upper, restored)).hasMessageContaining("is closed");
@@ -118,21 +119,6 @@ class ResolvedDraftTest extends ClusterTestBase {
   }
 
   @Test
-  void leaderProtectsAResolutionFromANodeThatSendsNoExpectations() {
-    ChangesetId draft = createDraft(GENESIS, "f");
-    ChangesetId resolved = rebaseDraft(ADMIN, draft, landOnTip(store, MAIN_FILE), RESOLVED_FILE);
-    ChangesetId restored = landOnTip(store, deleteFile("f"));
-    ChangesetId staged =
-        store.getDrafts().stageDraft(QUEUE, createChange(restored, writeText("f", "draft")));
-    DraftUpdate publish =
-        new DraftUpdate.Publish(List.of(new DraftUpdate.Replacement(draft, staged)));
-
-    assertThatThrownBy(() -> store.getDrafts().updateDrafts(QUEUE, publish))
-        .hasMessageContaining("has other content");
-    assertThat(listIds(DraftState.OPEN)).containsExactly(resolved);
-  }
-
-  @Test
   void queueDoesNotReopenADiscardedDraft() {
     ChangesetId draft = createDraft(GENESIS, "f");
     discardDraft(draft, landOnTip(store, MAIN_FILE));
@@ -160,12 +146,12 @@ class ResolvedDraftTest extends ClusterTestBase {
   }
 
   @Test
-  void authorRestoresADraftWhoseRebaseWasAbandoned() {
+  void queueRebasesADraftAgainAfterItAbandonedItsRebase() {
     ChangesetId draft = createDraft(GENESIS, "f");
     ChangesetId onto = landOnTip(store, writeText("other", "1"));
     store.getDrafts().updateDrafts(QUEUE, new DraftUpdate.Abandon(rebaseDraft(QUEUE, draft, onto)));
 
-    ChangesetId rebased = restoreDraft(draft, onto);
+    ChangesetId rebased = rebaseDraft(QUEUE, draft, onto);
     assertThat(listIds(DraftState.OPEN)).containsExactly(rebased);
   }
 
@@ -455,8 +441,8 @@ class ResolvedDraftTest extends ClusterTestBase {
                 .rebaseDraft(
                     QUEUE,
                     draft,
-                    Snapshot.readSnapshot(store, onto),
-                    List.of(writeText("f", "other")),
+                    onto,
+                    Resolution.ofEdits(null, List.of(writeText("f", "other"))),
                     List.of(RepositoryPath.of("lib")),
                     AuthorRights.DEFAULT))
         .hasMessageContaining("has other content");
@@ -468,7 +454,7 @@ class ResolvedDraftTest extends ClusterTestBase {
     ChangesetId onto = landOnTip(store, writeText("other", "1"));
     store.getDrafts().updateDrafts(QUEUE, new DraftUpdate.Abandon(rebaseDraft(QUEUE, draft, onto)));
     waitForNextMillisecond();
-    ChangesetId rebased = restoreDraft(draft, onto);
+    ChangesetId rebased = rebaseDraft(QUEUE, draft, onto);
     discardDraft(rebased, landOnTip(store, MAIN_FILE));
     ChangesetId restored = landOnTip(store, deleteFile("f"));
 
@@ -477,43 +463,36 @@ class ResolvedDraftTest extends ClusterTestBase {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void leaderProtectsADropMarkerFromANodeThatIgnoresIt(boolean isAuthor) {
+  void leaderProtectsADropFromANodeThatIgnoresIt(boolean isAuthor) {
     ChangesetId lower = createDraft(GENESIS, "f");
     ChangesetId upper = createDraft(lower, "g");
     landDraft(store, lower);
     landOnTip(store, deleteFile("f"));
     discardDraft(lower, landOnTip(store, MAIN_FILE));
     Caller caller = isAuthor ? ADMIN : QUEUE;
-    DraftUpdate publish =
-        stageAsRelease4(caller, lower, null, upper, landOnTip(store, deleteFile("f")));
+    DraftUpdate publish = stageAsRelease6(caller, lower, upper, landOnTip(store, deleteFile("f")));
 
     assertThatThrownBy(() -> store.getDrafts().updateDrafts(caller, publish))
         .hasMessageContaining("is closed");
     assertThat(listIds(DraftState.OPEN)).containsExactly(upper);
   }
 
-  @Test
-  void leaderProtectsAResolutionFromANodeThatExpectsOnlyLowerDrafts() {
-    ChangesetId lower = createDraft(GENESIS, "f");
-    ChangesetId upper = createDraft(lower, "g");
-    landOnTip(store, writeText("g", "main"));
-    ChangesetId onto = rebaseDraft(ADMIN, lower, store.readMain().changeset());
-    ChangesetId resolved = rebaseDraft(ADMIN, upper, onto, writeText("g", "resolved"));
-    DraftUpdate publish =
-        stageAsRelease4(QUEUE, lower, onto, upper, landOnTip(store, deleteFile("g")));
-
-    assertThatThrownBy(() -> store.getDrafts().updateDrafts(QUEUE, publish))
-        .hasMessageContaining("has other content");
-    assertThat(listIds(DraftState.OPEN)).containsExactly(resolved, onto);
-  }
-
-  @Test
-  void watchNeverShowsADropMarkerAsOpen() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyAnEarlierReleaseRecordsADropInAMessage(boolean isEarlierRelease) {
     ChangesetId draft = createDraft(GENESIS, "f");
     landDraft(store, draft);
-    landOnTip(store, deleteFile("f"));
+    String message = "Dropped by a rebase after it landed as " + store.readMain().changeset();
+    ChangesetId restored = landOnTip(store, deleteFile("f"));
+    Change change = Change.of(GENESIS, "author", message, List.of(writeText("f", "draft")));
+    ChangesetId marker =
+        store.getDrafts().stageDraft(ADMIN, isEarlierRelease ? change.withLineage(null) : change);
     long afterId = store.getDrafts().readLastEventId();
-    discardDraft(draft, landOnTip(store, MAIN_FILE));
+
+    store
+        .getDrafts()
+        .updateDrafts(
+            ADMIN, new DraftUpdate.Publish(List.of(new DraftUpdate.Replacement(draft, marker))));
 
     assertThat(
             store
@@ -522,6 +501,54 @@ class ResolvedDraftTest extends ClusterTestBase {
                 .events())
         .extracting(event -> event.draft().state())
         .containsExactly(DraftState.SUPERSEDED);
+    assertThatThrownBy(() -> rebaseDraft(QUEUE, draft, restored))
+        .hasMessageContaining(isEarlierRelease ? "is closed" : "has other content");
+  }
+
+  @Test
+  void dropThatIsInFlightFailsARebaseThatSawTheSameOpenDraft() {
+    ChangesetId draft = createDraft(GENESIS, "f");
+    landDraft(store, draft);
+    ChangesetId restored = landOnTip(store, deleteFile("f"));
+    ChangeRecord record = ChangeRecord.READ.call(store, List.of(draft)).getFirst();
+    ChangesetId staged =
+        store.getDrafts().stageDraft(ADMIN, createChange(restored, writeText("f", "draft")));
+    List<DraftUpdate.Expectation> expectations = List.of(record.toExpectation());
+    cluster.holdProposals();
+    CompletableFuture<Void> drop =
+        startUpdate(
+            new DraftUpdate.Publish(
+                List.of(), List.of(new DraftUpdate.DroppedDraft(draft, 2)), expectations));
+    waitUntil(() -> cluster.getPendingCount() == 1);
+    CompletableFuture<Void> rebase =
+        startUpdate(
+            new DraftUpdate.Publish(
+                List.of(new DraftUpdate.Replacement(draft, staged)), List.of(), expectations));
+    waitUntil(() -> cluster.getPendingCount() == 2);
+
+    cluster.releaseProposals();
+
+    drop.join();
+    assertThatThrownBy(rebase::join).hasMessageContaining("was closed");
+    for (int index = 0; index < 3; index++) {
+      assertThat(ChangeRecord.READ.call(cluster.getStore(index), List.of(draft)).getFirst())
+          .extracting(ChangeRecord::isDiscarded, ChangeRecord::revision)
+          .containsExactly(true, record.revision() + 1);
+    }
+  }
+
+  @Test
+  void clusterWithAnEarlierStoreRebasesButRefusesADropThatItCannotRecord() {
+    cluster.setLastVoterRelease(6);
+    ChangesetId draft = createDraft(GENESIS, "f");
+    store = cluster.getStore(1);
+    rebaseDraft(QUEUE, draft, landOnTip(store, writeText("other", "1")));
+    landDraft(store, rebaseDraft(QUEUE, draft, landOnTip(store, writeText("other", "2"))));
+    landOnTip(store, deleteFile("f"));
+    ChangesetId onto = landOnTip(store, MAIN_FILE);
+
+    assertThatThrownBy(() -> rebaseDraft(ADMIN, draft, onto, MAIN_FILE))
+        .hasMessageContaining("the drop of a draft that is not open");
   }
 
   @Test
@@ -580,20 +607,6 @@ class ResolvedDraftTest extends ClusterTestBase {
   }
 
   @Test
-  void leaderRejectsADelayedRebaseOfTheAuthorWithoutExpectations() {
-    ChangesetId draft = createDraft(GENESIS, "f");
-    ChangesetId earlierTip = landOnTip(store, writeText("other", "1"));
-    discardDraft(draft, landOnTip(store, MAIN_FILE));
-    ChangesetId staged =
-        store.getDrafts().stageDraft(ADMIN, createChange(earlierTip, writeText("f", "draft")));
-    DraftUpdate publish =
-        new DraftUpdate.Publish(List.of(new DraftUpdate.Replacement(draft, staged)));
-
-    assertThatThrownBy(() -> store.getDrafts().updateDrafts(ADMIN, publish))
-        .hasMessageContaining("is closed");
-  }
-
-  @Test
   void landThatRequiresAnOpenDraftPrecedesALaterReplacementAndReplays() {
     ChangesetId draft = createDraft(GENESIS, "f");
     DraftUpdate publish = stageResolution(draft);
@@ -622,13 +635,9 @@ class ResolvedDraftTest extends ClusterTestBase {
         () -> store.getDrafts().updateDrafts(ADMIN, update), Thread::startVirtualThread);
   }
 
-  /** Returns what a node of 0.4.0 publishes for a stack of "f" and "g" whose top it saw open. */
-  private DraftUpdate stageAsRelease4(
-      Caller caller,
-      ChangesetId lower,
-      @Nullable ChangesetId openLower,
-      ChangesetId upper,
-      ChangesetId onto) {
+  /** Returns what a node of 0.6.0 publishes for a stack of "f", which is not open, and "g". */
+  private DraftUpdate stageAsRelease6(
+      Caller caller, ChangesetId lower, ChangesetId upper, ChangesetId onto) {
     ChangesetId newLower =
         store.getDrafts().stageDraft(caller, createChange(onto, writeText("f", "draft")));
     ChangesetId newUpper =
@@ -638,18 +647,14 @@ class ResolvedDraftTest extends ClusterTestBase {
             new DraftUpdate.Replacement(lower, newLower),
             new DraftUpdate.Replacement(upper, newUpper)),
         List.of(),
-        List.of(new DraftUpdate.Expectation(lower, openLower)));
+        List.of(
+            new DraftUpdate.Expectation(lower, null), new DraftUpdate.Expectation(upper, upper)));
   }
 
   private ChangesetId rebaseNotAsAuthor(ChangesetId draft, ChangesetId onto) {
     return new DraftRewriter(store)
         .rebaseDraft(
-            ADMIN,
-            draft,
-            Snapshot.readSnapshot(store, onto),
-            List.of(),
-            List.of(),
-            AuthorRights.NONE);
+            ADMIN, draft, onto, Resolution.ofEdits(null, List.of()), List.of(), AuthorRights.NONE);
   }
 
   private ChangesetId restoreDraft(ChangesetId draft, ChangesetId onto, FileEdit... resolutions) {
@@ -657,8 +662,8 @@ class ResolvedDraftTest extends ClusterTestBase {
         .rebaseDraft(
             ADMIN,
             draft,
-            Snapshot.readSnapshot(store, onto),
-            List.of(resolutions),
+            onto,
+            Resolution.ofEdits(null, List.of(resolutions)),
             List.of(),
             AuthorRights.RESTORE);
   }
@@ -693,7 +698,7 @@ class ResolvedDraftTest extends ClusterTestBase {
   private ChangesetId rebaseDraft(
       Caller caller, ChangesetId draft, ChangesetId onto, FileEdit... resolutions) {
     return new DraftRewriter(store)
-        .rebaseDraft(caller, draft, Snapshot.readSnapshot(store, onto), List.of(resolutions));
+        .rebaseDraft(caller, draft, new Revision.Id(onto), List.of(resolutions));
   }
 
   private ChangesetId readParent(ChangesetId draft) {

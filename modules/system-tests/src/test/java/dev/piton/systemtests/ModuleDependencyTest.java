@@ -37,6 +37,7 @@ class ModuleDependencyTest {
     "io, ''",
     "api, model",
     "query, model api",
+    "merge, model api query",
     "client, model api",
     "pack, io model",
     "consensus, io",
@@ -45,12 +46,12 @@ class ModuleDependencyTest {
     "store, io model api query consensus",
     "cache, io model api query",
     "mount, model api",
-    "workspace, model api query",
+    "workspace, model api query merge",
     "git, model api query",
     "remote, model api",
-    "server, io model api remote query client consensus store cache security config",
+    "server, io model api remote query merge client consensus store cache security config",
     "cluster, io model api client security config",
-    "cli, io model api query client consensus store cache security config server workspace mount git cluster",
+    "cli, io model api query merge client consensus store cache security config server workspace mount git cluster",
     "sim, io model api query client cache workspace git cluster security config cli.framework",
   })
   void moduleUsesOnlyAllowedModules(String module, String allowedModules) {
@@ -160,7 +161,12 @@ class ModuleDependencyTest {
   @Test
   void codeThatRunsInTheDaemonUsesNoProcessState() {
     noClasses()
-        .that(resideInAnyPackage(getPackage("cli"), getPackage("workspace"), getPackage("query")))
+        .that(
+            resideInAnyPackage(
+                getPackage("cli"),
+                getPackage("workspace"),
+                getPackage("query"),
+                getPackage("merge")))
         .and()
         .doNotHaveFullyQualifiedName("dev.piton.cli.Main")
         .should()

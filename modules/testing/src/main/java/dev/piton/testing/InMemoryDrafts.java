@@ -2,9 +2,11 @@ package dev.piton.testing;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.api.AbandonedDraftException;
 import dev.piton.api.Blobs;
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
+import dev.piton.api.ChangeRecord;
 import dev.piton.api.Deadline;
 import dev.piton.api.DraftEntry;
 import dev.piton.api.DraftEvents;
@@ -25,11 +27,13 @@ import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.BiFunction;
@@ -45,6 +49,8 @@ final class InMemoryDrafts implements DraftService {
   private final List<DraftEntry> events = new ArrayList<>();
   private final SequencedMap<ChangesetId, DraftEntry> entries = new LinkedHashMap<>();
   private final Map<String, ChangesetId> keyHolders = new HashMap<>();
+  private final List<ChangesetId> drops = new ArrayList<>();
+  private final Set<ChangesetId> droppedChanges = new HashSet<>();
   private CompletableFuture<Void> nextEvent = new CompletableFuture<>();
 
   InMemoryDrafts(Repository repository, BiFunction<Caller, Change, ChangesetId> writer) {
@@ -98,6 +104,30 @@ final class InMemoryDrafts implements DraftService {
         draft, change, getEntry(draft).state(), getEntry(change).subject(), openDraft, landings);
   }
 
+  synchronized List<ChangeRecord> readChanges(List<ChangesetId> drafts) {
+    return drafts.stream()
+        .filter(entries::containsKey)
+        .map(draft -> getEntry(draft).change())
+        .distinct()
+        .map(change ->
+            ChangeRecord.summarizeChange(
+                listChangeEntries(change).stream()
+                    .map(each ->
+                        new ChangeRecord.Listing(each.changeset(), each.state(), each.landedAs()))
+                    .toList(),
+                computeRevision(change),
+                droppedChanges.contains(change),
+                repository::readChangeset))
+        .toList();
+  }
+
+  private long computeRevision(ChangesetId draft) {
+    ChangesetId change = getEntry(draft).change();
+    return Stream.concat(drops.stream(), events.stream().map(DraftEntry::change))
+        .filter(change::equals)
+        .count();
+  }
+
   private List<DraftEntry> listChangeEntries(ChangesetId change) {
     return entries.values().stream().filter(entry -> entry.change().equals(change)).toList();
   }
@@ -130,7 +160,7 @@ final class InMemoryDrafts implements DraftService {
     ChangesetId id = writer.apply(caller, change);
     ChangesetId holder = findKeyHolder(id);
     if (holder != null && getEntry(holder).state() == DraftState.ABANDONED) {
-      throw StoredDraftKeys.createAbandonedError(holder);
+      throw new AbandonedDraftException(holder);
     }
     return holder != null ? holder : id;
   }
@@ -148,22 +178,30 @@ final class InMemoryDrafts implements DraftService {
           abandonDraft(getEntry(draft));
         }
       }
-      case DraftUpdate.Publish publish -> publishDrafts(publish);
+      case DraftUpdate.Publish publish -> publishDrafts(caller, publish);
     }
   }
 
-  private void publishDrafts(DraftUpdate.Publish publish) {
+  private void publishDrafts(Caller caller, DraftUpdate.Publish publish) {
     publish.listSources().forEach(this::checkNotAbandoned);
     if (!publish.replacements().stream().allMatch(each -> entries.containsKey(each.draft()))
         && publish.expectations().stream()
-            .anyMatch(
-                each -> !Objects.equals(readStatus(each.source()).openDraft(), each.openDraft()))) {
+            .anyMatch(each ->
+                !Objects.equals(readStatus(each.source()).openDraft(), each.openDraft())
+                    || (each.revision() != null
+                        && each.revision() != computeRevision(each.source())))) {
       throw new PitonException(ErrorCode.CONFLICT, "a change has another open draft");
     }
     for (DraftUpdate.Replacement each : publish.replacements()) {
       listStack(each.draft()).stream()
           .filter(entries::containsKey)
           .forEach(this::checkNotAbandoned);
+      ChangeRecord record = readChanges(List.of(each.source())).getFirst();
+      if (record.isDiscarded()
+          && !record.proposer().equals(caller.subject())
+          && !entries.containsKey(each.draft())) {
+        throw PitonException.invalidRequest("change=" + record.id() + " is closed");
+      }
       ChangesetId holder = findKeyHolder(each.draft());
       if (holder != null && !holder.equals(each.draft())) {
         throw new PitonException(ErrorCode.CONFLICT, "draft=" + holder + " has the same key");
@@ -184,6 +222,12 @@ final class InMemoryDrafts implements DraftService {
       supersedeOpenDrafts(
           each.source(),
           draft -> draft.equals(each.source()) || readBaseSequence(draft) < each.baseSequence());
+      DraftStatus status = readStatus(each.source());
+      if (status.openDraft() == null
+          && status.landings().stream().allMatch(land -> land.sequence() <= each.baseSequence())
+          && droppedChanges.add(status.change())) {
+        drops.add(status.change());
+      }
     }
   }
 
@@ -276,6 +320,9 @@ final class InMemoryDrafts implements DraftService {
   }
 
   private void addEvent(DraftEntry entry) {
+    if (entry.state() == DraftState.OPEN || entry.state() == DraftState.LANDED) {
+      droppedChanges.remove(entry.change());
+    }
     entries.put(entry.changeset(), entry);
     events.add(entry);
     nextEvent.complete(null);

@@ -6,6 +6,7 @@ import dev.piton.api.Blame;
 import dev.piton.api.Blobs;
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
+import dev.piton.api.ChangeRecord;
 import dev.piton.api.DraftService;
 import dev.piton.api.DraftState;
 import dev.piton.api.FeedEvent;
@@ -100,6 +101,7 @@ public class InMemoryRepository implements Repository, FeedSource {
     storeObject(Tree.EMPTY.toObject());
     storeObject(Changeset.GENESIS.toObject());
     gitIndex.addHandlers(services);
+    services.addHandler(ChangeRecord.READ, (_, ids) -> drafts.readChanges(ids));
   }
 
   /** Lands {@code files} on the tip, which must succeed. */
@@ -448,12 +450,11 @@ public class InMemoryRepository implements Repository, FeedSource {
   }
 
   private Map<String, String> createLandExtensions(ChangesetId id, Changeset draft) {
-    Map<String, String> extensions =
-        Lineage.createLandExtensions(readProposer(id), Lineage.findReverted(draft));
-    if (!Objects.equals(draft.parent(), getChangeset(id).parent())) {
-      extensions.put(Lineage.SQUASHED_KEY, "true");
+    List<Changeset> stack = new ArrayList<>(List.of(getChangeset(id)));
+    while (!Objects.equals(stack.getFirst().parent(), draft.parent())) {
+      stack.addFirst(getChangeset(requireNonNull(stack.getFirst().parent())));
     }
-    return extensions;
+    return Lineage.createLandExtensions(readProposer(id), stack);
   }
 
   private String readProposer(ChangesetId draft) {

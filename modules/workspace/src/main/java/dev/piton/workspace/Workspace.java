@@ -608,7 +608,7 @@ public final class Workspace implements AutoCloseable {
 
   /** Null removes the record. */
   public void writePendingRebase(@Nullable PendingRebase rebase) {
-    PendingRebase.writeRebase(locked, rebase);
+    PendingRebase.writeRebase(locked, state.base(), rebase);
   }
 
   public void checkNoPendingRebase() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.piton.api.FileEdit;
 import dev.piton.api.Revision;
 import dev.piton.api.query.PageRequest;
+import dev.piton.merge.DraftRewriter;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.RepositoryPath;
 import dev.piton.query.RepositoryQueries;
@@ -265,7 +266,6 @@ class LocalMergeTest extends WorkspaceFixture {
   }
 
   private Rebases createRebases(Workspace workspace) {
-    return new Rebases(
-        workspace, new RepositoryQueries(repository, "epoch"), InMemoryRepository.ADMIN);
+    return new Rebases(workspace, new DraftRewriter(repository), InMemoryRepository.ADMIN);
   }
 }

@@ -14,11 +14,11 @@ import dev.piton.api.FileEdit;
 import dev.piton.api.LandResult;
 import dev.piton.api.Revision;
 import dev.piton.api.Scope;
+import dev.piton.merge.DraftRewriter;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.ObjectKind;
 import dev.piton.model.PitonException;
 import dev.piton.model.StoredObject;
-import dev.piton.query.RepositoryQueries;
 import dev.piton.workspace.commit.ClosedRevertException;
 import dev.piton.workspace.commit.CommitRequest;
 import dev.piton.workspace.commit.Drafts;
@@ -45,7 +45,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a commit or a revert lists when it runs again. */
 class RepeatedDraftTest extends WorkspaceFixture {
-  private final RepositoryQueries queries = new RepositoryQueries(repository, "epoch");
+  private final DraftRewriter rewrites = new DraftRewriter(repository);
 
   @BeforeEach
   void landRevertedChangeset() {
@@ -224,13 +224,13 @@ class RepeatedDraftTest extends WorkspaceFixture {
     ChangesetId draft = commitChanges("m");
     if (isSuperseded) {
       repository.landFiles(FileEdit.writeText("b", "main"));
-      queries.rebaseDraft(new Caller("queue", Scope.ADMIN, ""), draft, Revision.main());
+      rewrites.rebaseDraft(new Caller("queue", Scope.ADMIN, ""), draft, Revision.main());
     }
     repository.landFiles(FileEdit.writeText("a", "main"));
     runCommand(
-        workspace -> new Rebases(workspace, queries, ADMIN).rebaseStack(Revision.main(), true));
+        workspace -> new Rebases(workspace, rewrites, ADMIN).rebaseStack(Revision.main(), true));
     // A node reads the states when the request arrives, so it cannot tell that one is late.
-    RepositoryQueries absentNode = new RepositoryQueries(new TestRepository(), "epoch");
+    DraftRewriter absentNode = new DraftRewriter(new TestRepository());
     Runnable commit =
         () ->
             runCommand(workspace ->
@@ -254,7 +254,7 @@ class RepeatedDraftTest extends WorkspaceFixture {
     writeFile("b", "local");
 
     runCommand(workspace -> {
-      var result = new Rebases(workspace, queries, ADMIN).rebaseStack(Revision.main(), false);
+      var result = new Rebases(workspace, rewrites, ADMIN).rebaseStack(Revision.main(), false);
       assertThat(workspace.getState().base().changeset())
           .isEqualTo(repository.readMain().changeset());
       return result;
@@ -271,9 +271,9 @@ class RepeatedDraftTest extends WorkspaceFixture {
     ChangesetId draft = commitChanges("m");
     repository.landFiles(FileEdit.writeText("a", "main"));
     runCommand(
-        workspace -> new Rebases(workspace, queries, ADMIN).rebaseStack(Revision.main(), true));
+        workspace -> new Rebases(workspace, rewrites, ADMIN).rebaseStack(Revision.main(), true));
     ChangesetId resolved =
-        queries.rebaseDraft(
+        rewrites.rebaseDraft(
             ADMIN,
             draft,
             new Revision.Id(repository.readMain().changeset()),
@@ -284,7 +284,7 @@ class RepeatedDraftTest extends WorkspaceFixture {
     Runnable commit =
         () ->
             runCommand(workspace ->
-                new Rebases(workspace, queries, ADMIN).finishRebase(createResolution()));
+                new Rebases(workspace, rewrites, ADMIN).finishRebase(createResolution()));
     if (isReverted) {
       repository.landFiles(FileEdit.writeText("a", "main"));
       commit.run();
@@ -300,7 +300,7 @@ class RepeatedDraftTest extends WorkspaceFixture {
     ChangesetId draft = commitChanges("m");
     repository.landFiles(FileEdit.writeText("a", "main"));
     runCommand(
-        workspace -> new Rebases(workspace, queries, ADMIN).rebaseStack(Revision.main(), true));
+        workspace -> new Rebases(workspace, rewrites, ADMIN).rebaseStack(Revision.main(), true));
     writeFile("a", "resolved");
     writeFile("b", "moved from a");
 
@@ -312,7 +312,7 @@ class RepeatedDraftTest extends WorkspaceFixture {
         .forEach((message, request) ->
             assertThatThrownBy(() ->
                     runCommand(
-                        workspace -> new Rebases(workspace, queries, ADMIN).finishRebase(request)))
+                        workspace -> new Rebases(workspace, rewrites, ADMIN).finishRebase(request)))
                 .hasMessageContaining(message));
     assertThat(listOpenDrafts()).containsExactly(draft);
   }
@@ -456,7 +456,7 @@ class RepeatedDraftTest extends WorkspaceFixture {
     for (String content : List.of("file:1", "file:2")) {
       repository.replaceFiles(Map.of("a", "file:2", "b", content));
       ChangesetId draft =
-          new RevertDrafts(repository, queries, ADMIN, reverted, null, null).revertOnMain();
+          new RevertDrafts(repository, rewrites, ADMIN, reverted, null, null).revertOnMain();
       assertThat(listOpenDrafts()).containsExactly(draft);
     }
 
@@ -485,7 +485,7 @@ class RepeatedDraftTest extends WorkspaceFixture {
       revert.confirmResult();
       writeFile("a", "resolved");
       runCommand(
-          workspace -> new Rebases(workspace, queries, ADMIN).finishRebase(createResolution()));
+          workspace -> new Rebases(workspace, rewrites, ADMIN).finishRebase(createResolution()));
       land(createResolution());
       assertThat(readMainFiles()).isEqualTo(Map.of("a", "file:resolved"));
     }
@@ -504,7 +504,7 @@ class RepeatedDraftTest extends WorkspaceFixture {
   @Test
   void repeatedRevertOmitsTheStackOntoWhichItWasRebased() throws IOException {
     writeFile("b", "unreviewed");
-    queries.rebaseDraft(ADMIN, revertOnMain(), new Revision.Id(commitChanges("lower")));
+    rewrites.rebaseDraft(ADMIN, revertOnMain(), new Revision.Id(commitChanges("lower")));
     repository.replaceFiles(Map.of("a", "file:2", "c", "file:1"));
 
     landDraft(revertOnMain());
@@ -542,7 +542,7 @@ class RepeatedDraftTest extends WorkspaceFixture {
 
   private RevertDrafts createRevert() {
     return new RevertDrafts(
-        repository, queries, ADMIN, repository.resolveSequence(2), null, parent.resolve("state"));
+        repository, rewrites, ADMIN, repository.resolveSequence(2), null, parent.resolve("state"));
   }
 
   private ChangesetId revertOnMain() {

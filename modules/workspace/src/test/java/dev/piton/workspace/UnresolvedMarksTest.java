@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.piton.api.FileEdit;
 import dev.piton.api.LandResult;
 import dev.piton.api.Revision;
+import dev.piton.merge.DraftRewriter;
 import dev.piton.model.Changeset;
 import dev.piton.model.FileChange;
 import dev.piton.model.RepositoryPath;
-import dev.piton.query.RepositoryQueries;
 import dev.piton.testing.InMemoryRepository;
 import dev.piton.workspace.commit.CommitRequest;
 import dev.piton.workspace.commit.Drafts;
@@ -46,8 +46,7 @@ class UnresolvedMarksTest extends WorkspaceFixture {
   }
 
   private Rebases createRebases(Workspace workspace) {
-    return new Rebases(
-        workspace, new RepositoryQueries(repository, "epoch"), InMemoryRepository.ADMIN);
+    return new Rebases(workspace, new DraftRewriter(repository), InMemoryRepository.ADMIN);
   }
 
   private void finishRebase(CommitRequest request) {

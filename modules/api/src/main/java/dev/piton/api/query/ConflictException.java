@@ -33,17 +33,25 @@ public final class ConflictException extends PitonException {
       @Nullable FileMode mode) {}
 
   private final transient ChangesetId onto;
+  private final transient @Nullable ChangesetId draft;
   private final transient List<Conflict> conflicts;
 
-  public ConflictException(String message, ChangesetId onto, List<Conflict> conflicts) {
+  public ConflictException(
+      String message, ChangesetId onto, @Nullable ChangesetId draft, List<Conflict> conflicts) {
     super(ErrorCode.CONFLICT, message);
     this.onto = onto;
+    this.draft = draft;
     this.conflicts = List.copyOf(conflicts);
   }
 
   /** Returns the changeset onto which the change was applied. */
   public ChangesetId getOnto() {
     return onto;
+  }
+
+  /** Returns the draft of the stack that conflicts, or null for a revert. */
+  public @Nullable ChangesetId getDraft() {
+    return draft;
   }
 
   /** Returns one conflict per path, in path order. */

@@ -1,16 +1,12 @@
 package dev.piton.api.query;
 
-import dev.piton.api.Caller;
-import dev.piton.api.FileEdit;
 import dev.piton.api.Repository;
 import dev.piton.api.Revision;
 import dev.piton.model.ChangesetId;
-import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The history operations of the HTTP API. The results are its JSON bodies. Implementations are
@@ -96,47 +92,4 @@ public interface Queries {
       long afterSequence, List<RepositoryPath> paths, WatchListener listener) {
     watchChangesets(new Revision.Sequence(afterSequence), paths, listener);
   }
-
-  /**
-   * Reapplies {@code draft} and the drafts below it onto {@code onto}, and returns the new top
-   * draft. Drafts that {@code onto} contains are dropped; if none remains, the request is invalid.
-   *
-   * @param resolutions the top draft's file at each conflicting path, and any file to add. With
-   *     these, {@code onto} is the id in the {@link ConflictException}
-   * @throws ConflictException with every conflict of the stack that has no resolution
-   */
-  ChangesetId rebaseDraft(
-      Caller caller,
-      ChangesetId draft,
-      Revision onto,
-      List<FileEdit> resolutions,
-      AuthorRights rights);
-
-  /** Rebases with {@link AuthorRights#DEFAULT}. */
-  default ChangesetId rebaseDraft(
-      Caller caller, ChangesetId draft, Revision onto, List<FileEdit> resolutions) {
-    return rebaseDraft(caller, draft, onto, resolutions, AuthorRights.DEFAULT);
-  }
-
-  /** Rebases with no resolutions. */
-  default ChangesetId rebaseDraft(Caller caller, ChangesetId draft, Revision onto) {
-    return rebaseDraft(caller, draft, onto, List.of());
-  }
-
-  /** Resolutions fit one changeset, so they are INVALID_REQUEST unless {@code onto} is an id. */
-  static void checkPinned(Revision onto) {
-    if (!(onto instanceof Revision.Id)) {
-      throw PitonException.invalidRequest(
-          "resolutions need the changeset id from the conflict's onto, not onto=" + onto);
-    }
-  }
-
-  /**
-   * Returns a new draft on {@code onto} that undoes {@code changeset}.
-   *
-   * @param author null for the caller's subject
-   * @throws ConflictException if later changes prevent it
-   */
-  ChangesetId revertChangeset(
-      Caller caller, ChangesetId changeset, Revision onto, @Nullable String author);
 }

@@ -9,6 +9,7 @@ import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.JsonOption;
 import dev.piton.cli.framework.Subcommand;
 import dev.piton.model.ChangesetId;
+import dev.piton.security.UnverifiedTokens;
 import dev.piton.workspace.commit.Rebases;
 import dev.piton.workspace.state.Base;
 import java.util.List;
@@ -70,7 +71,7 @@ public final class RebaseCommand implements Subcommand {
           json,
           new Base(
               invocation
-                  .getQueries()
+                  .getClient()
                   .rebaseDraft(invocation.getCaller(), draft, onto, List.of(), rights),
               null));
       return;
@@ -86,7 +87,11 @@ public final class RebaseCommand implements Subcommand {
                   invocation,
                   json,
                   workspace,
-                  new Rebases(workspace, invocation.getQueries(), invocation.getCaller(), rights)
+                  new Rebases(
+                          workspace,
+                          invocation.getClient(),
+                          UnverifiedTokens.addSubject(invocation.getCaller()),
+                          rights)
                       .rebaseStack(onto, keepsConflicts)));
     } catch (ConflictException e) {
       throw Workspaces.describeConflict("the draft", e);

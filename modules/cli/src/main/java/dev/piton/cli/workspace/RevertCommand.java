@@ -117,7 +117,7 @@ public final class RevertCommand implements Subcommand {
       Invocation invocation, Caller caller, @Nullable Path recordDirectory) {
     return new RevertDrafts(
         invocation.getRepository(),
-        invocation.getQueries(),
+        invocation.getClient(),
         caller,
         reverted.resolveId(invocation.getRepository()),
         Workspaces.findAuthor(invocation, author).orElse(null),

@@ -88,7 +88,7 @@ final class Workspaces {
     Caller caller = invocation.getCaller();
     return new Rebases(
         workspace,
-        invocation.getQueries(),
+        invocation.getClient(),
         workspace.findPendingRebase() == null ? caller : UnverifiedTokens.addSubject(caller));
   }
 

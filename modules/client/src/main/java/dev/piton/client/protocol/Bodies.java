@@ -2,6 +2,7 @@ package dev.piton.client.protocol;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.piton.api.FileEdit;
+import dev.piton.api.query.Resolution;
 import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
 import dev.piton.model.ChangesetId;
@@ -47,8 +48,9 @@ public final class Bodies {
       @Nullable List<File> resolutions,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean asAuthor) {}
 
-  /** An element of a change's {@code files}. */
+  /** An element of a rebase's {@code resolutions}. */
   public record File(
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ChangesetId draft,
       RepositoryPath path,
       @Nullable String contentBase64,
       @Nullable String blob,
@@ -56,15 +58,17 @@ public final class Bodies {
       @Nullable FileMode mode,
       @Nullable RepositoryPath copyFrom) {
     /** Passes inline content through {@code uploader}. */
-    public static File of(FileEdit edit, ContentUploader uploader) {
+    public static File of(Resolution resolution, ContentUploader uploader) {
+      FileEdit edit = resolution.edit();
       if (!(edit instanceof FileEdit.Write write)) {
-        return new File(edit.path(), null, null, true, null, null);
+        return new File(resolution.draft(), edit.path(), null, null, true, null, null);
       }
       FileEdit.Content content =
           write.content() instanceof FileEdit.Inline(byte[] bytes)
               ? uploader.addContent(bytes)
               : write.content();
       return new File(
+          resolution.draft(),
           write.path(),
           content instanceof FileEdit.Inline(byte[] bytes)
               ? Base64.getEncoder().encodeToString(bytes)

@@ -6,13 +6,10 @@ import dev.piton.api.ImportedCommit;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.api.Lineage;
-import dev.piton.model.BlobId;
 import dev.piton.model.Codec;
 import dev.piton.model.CorruptDataException;
 import dev.piton.model.Decoder;
 import dev.piton.model.Encoder;
-import dev.piton.model.FileMode;
-import dev.piton.model.GitCommitId;
 import dev.piton.model.Limits;
 import dev.piton.model.RepositoryPath;
 import java.util.List;
@@ -45,7 +42,7 @@ final class ChangeCodecs {
         .writeString(change.author())
         .writeString(change.message());
     encoder
-        .writeList(change.files(), ChangeCodecs::writeEdit)
+        .writeList(change.files(), FileEdit::writeTo)
         .writeList(change.requireUnchanged(), (path, output) -> output.writePath(path));
   }
 
@@ -54,46 +51,13 @@ final class ChangeCodecs {
         decoder.readChangesetId(),
         decoder.readString(),
         decoder.readString(),
-        decoder.readList("files count", Limits.MAX_CHANGE_FILE_COUNT, ChangeCodecs::readEdit),
+        decoder.readList("files count", Limits.MAX_CHANGE_FILE_COUNT, FileEdit::readFrom),
         readRequiredPaths(decoder));
   }
 
   private static List<RepositoryPath> readRequiredPaths(Decoder decoder) {
     return decoder.readList(
         "require_unchanged count", Limits.MAX_CHANGE_FILE_COUNT, Decoder::readPath);
-  }
-
-  private static void writeEdit(FileEdit edit, Encoder encoder) {
-    encoder.writePath(edit.path()).writeBoolean(edit instanceof FileEdit.Write);
-    if (edit instanceof FileEdit.Write write) {
-      switch (write.content()) {
-        case FileEdit.Inline inline -> encoder.writeByte(0).writeBytes(inline.bytes());
-        case FileEdit.Uploaded uploaded -> encoder.writeByte(1).writeDigest(uploaded.id().digest());
-        case FileEdit.Submodule submodule -> submodule.commit().writeTo(encoder.writeByte(2));
-      }
-      encoder
-          .writeOptional(write.mode(), (mode, output) -> output.writeByte(mode.getCode()))
-          .writeOptional(write.copyFrom(), (path, output) -> output.writePath(path));
-    }
-  }
-
-  private static FileEdit readEdit(Decoder decoder) {
-    RepositoryPath path = decoder.readPath();
-    if (!decoder.readBoolean()) {
-      return new FileEdit.Delete(path);
-    }
-    FileEdit.Content content =
-        switch (decoder.readByte()) {
-          case 0 -> new FileEdit.Inline(decoder.readBytes());
-          case 1 -> new FileEdit.Uploaded(new BlobId(decoder.readDigest()));
-          case 2 -> new FileEdit.Submodule(GitCommitId.readFrom(decoder));
-          default -> throw new CorruptDataException("a file edit has an unknown content type");
-        };
-    return new FileEdit.Write(
-        path,
-        content,
-        decoder.readOptional(input -> FileMode.fromCode(input.readByte())),
-        decoder.readOptional(Decoder::readPath));
   }
 
   private static void writeRequest(LandRequest request, Encoder encoder) {

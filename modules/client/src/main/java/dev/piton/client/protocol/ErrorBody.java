@@ -1,6 +1,7 @@
 package dev.piton.client.protocol;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.piton.api.AbandonedDraftException;
 import dev.piton.api.MainUnavailableException;
 import dev.piton.api.SettledLandException;
 import dev.piton.api.query.ConflictException;
@@ -22,6 +23,7 @@ public record ErrorBody(Detail error) {
   /**
    * @param reason the name of an {@link ErrorReason}
    * @param landed on an error of a land: "no" or "unknown"
+   * @param draft the draft that conflicts in a rebase, or the abandoned one that a key names
    * @param settled true if no other attempt of the land can succeed either
    */
   @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -33,6 +35,7 @@ public record ErrorBody(Detail error) {
       @Nullable List<RepositoryPath> paths,
       @Nullable List<ConflictException.Conflict> conflicts,
       @Nullable ChangesetId onto,
+      @Nullable ChangesetId draft,
       @Nullable ChangesetId lastKnown,
       @Nullable Boolean settled) {}
 
@@ -47,6 +50,9 @@ public record ErrorBody(Detail error) {
             conflict == null ? null : conflict.getPaths(),
             conflict == null ? null : conflict.getConflicts(),
             conflict == null ? null : conflict.getOnto(),
+            error instanceof AbandonedDraftException abandoned
+                ? abandoned.getDraft()
+                : conflict == null ? null : conflict.getDraft(),
             error instanceof MainUnavailableException unavailable
                 ? unavailable.getLastKnown()
                 : null,
@@ -100,7 +106,12 @@ public record ErrorBody(Detail error) {
     if (detail.onto() != null
         && detail.conflicts() != null
         && detail.conflicts().stream().allMatch(Objects::nonNull)) {
-      return new ConflictException(detail.message(), detail.onto(), detail.conflicts());
+      return new ConflictException(
+          detail.message(), detail.onto(), detail.draft(), detail.conflicts());
+    }
+
+    if (detail.draft() != null && detail.code().equals(ErrorCode.INVALID_REQUEST.getWireName())) {
+      return new AbandonedDraftException(detail.draft());
     }
     return Stream.of(ErrorCode.values())
         .filter(code -> code.getWireName().equals(detail.code()))

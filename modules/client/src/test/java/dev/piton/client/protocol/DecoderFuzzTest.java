@@ -206,6 +206,7 @@ class DecoderFuzzTest {
         new ConflictException(
             values.createName(),
             Changeset.GENESIS_ID,
+            Changeset.GENESIS_ID,
             List.of(
                 new ConflictException.Conflict(
                     values.createPath(), "mode", null, "1", "2", "2", FileMode.SYMLINK)));

@@ -44,27 +44,13 @@ public final class TextMerge {
     return mergeContent(base, ours, theirs, TextMerge::writeUnion);
   }
 
-  /** As {@link #mergeText}, except that a conflict of text becomes their lines. */
-  public static byte @Nullable [] mergePreferringTheirs(byte[] base, byte[] ours, byte[] theirs) {
-    return mergeContent(
-        base, ours, theirs, (_, theirText, _, output) -> output.writeBytes(theirText));
-  }
-
-  /**
-   * Returns {@code base} with only the edits that both sides made alike. All arguments are {@link
-   * Lines#isDiffable}.
-   */
-  public static byte[] applyCommonEdits(byte[] base, byte[] ours, byte[] theirs) {
-    return requireNonNull(mergeLines(base, ours, theirs, null, true)).toByteArray();
-  }
-
   @FunctionalInterface
-  interface ConflictWriter {
+  private interface ConflictWriter {
     void writeConflict(
         byte[] ourText, byte[] theirText, String terminator, ByteArrayOutputStream output);
   }
 
-  static byte @Nullable [] mergeContent(
+  private static byte @Nullable [] mergeContent(
       byte[] base, byte[] ours, byte[] theirs, @Nullable ConflictWriter writer) {
     if (Arrays.equals(base, ours)) {
       return theirs;
@@ -76,16 +62,12 @@ public final class TextMerge {
       return null;
     }
     // The lines and the edits are garbage by the time that the result is copied.
-    MergeOutput output = mergeLines(base, ours, theirs, writer, false);
+    MergeOutput output = mergeLines(base, ours, theirs, writer);
     return output == null ? null : output.toByteArray();
   }
 
   private static @Nullable MergeOutput mergeLines(
-      byte[] baseContent,
-      byte[] ourContent,
-      byte[] theirContent,
-      @Nullable ConflictWriter writer,
-      boolean isIntersection) {
+      byte[] baseContent, byte[] ourContent, byte[] theirContent, @Nullable ConflictWriter writer) {
     Lines base = new Lines(baseContent);
     Side ours = new Side(base, ourContent);
     Side theirs = new Side(base, theirContent);
@@ -100,9 +82,7 @@ public final class TextMerge {
       }
       byte[] ourText = ours.finishRegion(start, end);
       byte[] theirText = theirs.finishRegion(start, end);
-      if (isIntersection && !Arrays.equals(ourText, theirText)) {
-        base.copyLines(start, end, output);
-      } else if (ourText != null && theirText != null && !Arrays.equals(ourText, theirText)) {
+      if (ourText != null && theirText != null && !Arrays.equals(ourText, theirText)) {
         if (writer == null) {
           return null;
         }

@@ -70,13 +70,12 @@ class TreeScannerTest {
     assertThat(actual).isEqualTo(expected);
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"list", "rebase", "revert"})
-  void fetchCountDoesNotGrowWithTheDepth(String operation) {
-    assertThat(countFetches(operation, 60)).isEqualTo(countFetches(operation, 15));
+  @Test
+  void fetchCountDoesNotGrowWithTheDepth() {
+    assertThat(countFetches(60)).isEqualTo(countFetches(15));
   }
 
-  private static long countFetches(String operation, int depth) {
+  private static long countFetches(int depth) {
     InMemoryRepository repository = new InMemoryRepository();
     Queries queries = new RepositoryQueries(repository, "epoch");
     String directory = "d/".repeat(depth);
@@ -84,21 +83,12 @@ class TreeScannerTest {
         IntStream.range(0, depth)
             .mapToObj(level -> writeText("d/".repeat(level) + "BUILD", ""))
             .toList());
-    Tip base =
-        repository.landFiles(
-            IntStream.range(0, 3000).mapToObj(index -> writeText(directory + index, "")).toList());
-    ChangesetId draft =
-        repository.createDraft(
-            ADMIN,
-            Change.of(base.changeset(), AUTHOR, "m", List.of(writeText(directory + 0, "draft"))));
-    Tip tip = repository.landFiles(writeText(directory + 1, "main"));
+    repository.landFiles(
+        IntStream.range(0, 3000).mapToObj(index -> writeText(directory + index, "")).toList());
+
     long startCount = repository.getFetchCount();
-    switch (operation) {
-      case "rebase" -> queries.rebaseDraft(ADMIN, draft, Revision.main());
-      case "revert" -> queries.revertChangeset(ADMIN, tip.changeset(), Revision.main(), null);
-      default ->
-          queries.listFiles(Revision.main(), RepositoryPath.ROOT, true, PageRequest.of(1000));
-    }
+
+    queries.listFiles(Revision.main(), RepositoryPath.ROOT, true, PageRequest.of(1000));
     return repository.getFetchCount() - startCount;
   }
 

@@ -11,7 +11,8 @@ import dev.piton.api.Repository;
 import dev.piton.api.RequestContext;
 import dev.piton.api.Revision;
 import dev.piton.api.query.AuthorRights;
-import dev.piton.api.query.Queries;
+import dev.piton.api.query.Resolution;
+import dev.piton.api.query.Rewrites;
 import dev.piton.client.protocol.ContentUploader;
 import dev.piton.model.BlobId;
 import dev.piton.model.ChangesetId;
@@ -46,10 +47,11 @@ public final class ChangeParser {
   private Revision onto = Revision.main();
   private AuthorRights rights = AuthorRights.DEFAULT;
   private boolean isSquash;
+  private @Nullable List<Resolution> resolutions;
 
   /** The request of a rebase. */
   public record Rebase(
-      ChangesetId draft, Revision onto, List<FileEdit> resolutions, AuthorRights rights) {}
+      ChangesetId draft, Revision onto, List<Resolution> resolutions, AuthorRights rights) {}
 
   private ChangeParser(JsonReader reader, ContentUploader uploader) {
     this.reader = reader;
@@ -103,12 +105,12 @@ public final class ChangeParser {
     ChangeParser parser =
         parseRequest(body, new ContentUploader(repository, caller), ChangeParser::readRebaseField);
     ChangesetId draft = requireField("draft", parser.draft);
-    if (parser.files == null) {
+    if (parser.resolutions == null) {
       return new Rebase(draft, parser.onto, List.of(), parser.rights);
     }
-    Queries.checkPinned(parser.onto);
+    Rewrites.checkPinned(parser.onto);
     parser.uploader.flushBatch();
-    return new Rebase(draft, parser.onto, parser.files, parser.rights);
+    return new Rebase(draft, parser.onto, parser.resolutions, parser.rights);
   }
 
   private static ChangeParser parseRequest(
@@ -153,7 +155,10 @@ public final class ChangeParser {
       case "onto" -> onto = Revision.parse(reader.readTextOrNumber(field));
       case "as_author" ->
           rights = reader.readBoolean(field) ? AuthorRights.RESTORE : AuthorRights.NONE;
-      case "resolutions" -> files = readFiles(field);
+      case "resolutions" ->
+          resolutions =
+              reader.readArray(
+                  field, Limits.MAX_CHANGE_FILE_COUNT, () -> new FileParser().readResolution());
       default -> throw JsonReader.createUnknownFieldError(field);
     }
   }
@@ -226,9 +231,28 @@ public final class ChangeParser {
     private @Nullable String blob;
     private boolean isDelete;
     private int sourceCount;
+    private @Nullable ChangesetId resolvedDraft;
 
     FileEdit readFile() {
       reader.readObject("an element of files", this::readFileField);
+      return finishFile();
+    }
+
+    Resolution readResolution() {
+      reader.readObject(
+          "an element of resolutions",
+          field -> {
+            if (field.equals("draft")) {
+              resolvedDraft = readChangesetId(field);
+              RequestContext.getCurrent().addParsedBytes(HeapSizes.ID_BYTES + Digest.SIZE_BYTES);
+            } else {
+              readFileField(field);
+            }
+          });
+      return new Resolution(resolvedDraft, chargeEdit(finishFile()));
+    }
+
+    private FileEdit finishFile() {
       RepositoryPath filePath = requireField("path", path);
       if (sourceCount != 1) {
         throw createError(

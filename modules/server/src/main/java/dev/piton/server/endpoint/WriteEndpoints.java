@@ -10,9 +10,10 @@ import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.api.Repository;
 import dev.piton.api.Revision;
-import dev.piton.api.query.Queries;
+import dev.piton.api.query.Rewrites;
 import dev.piton.client.protocol.Bodies;
 import dev.piton.client.protocol.Headers;
+import dev.piton.merge.DraftRewriter;
 import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
 import dev.piton.model.ChangesetId;
@@ -29,11 +30,11 @@ import java.util.Map;
 /** Uploads, lands and drafts. A read-only caller is rejected before its body is read. */
 public final class WriteEndpoints {
   private final Repository repository;
-  private final Queries queries;
+  private final Rewrites rewrites;
 
-  public WriteEndpoints(Repository repository, Queries queries) {
+  public WriteEndpoints(Repository repository) {
     this.repository = repository;
-    this.queries = queries;
+    rewrites = new DraftRewriter(repository);
   }
 
   public List<Route> getRoutes() {
@@ -95,7 +96,7 @@ public final class WriteEndpoints {
         ChangeParser.parseRebase(exchange.openParsedBody(), repository, caller);
     sendDraft(
         exchange,
-        queries.rebaseDraft(
+        rewrites.rebaseDraft(
             caller, request.draft(), request.onto(), request.resolutions(), request.rights()));
   }
 
@@ -105,7 +106,7 @@ public final class WriteEndpoints {
         JsonReader.readTextFields(exchange.openParsedBody(), "changeset", "onto", "author");
     sendDraft(
         exchange,
-        queries.revertChangeset(
+        rewrites.revertChangeset(
             caller, getId(fields, "changeset"), getOnto(fields), fields.get("author")));
   }
 

@@ -109,6 +109,7 @@ final class ErrorResponses {
               null,
               null,
               null,
+              null,
               null));
     }
     return ErrorBody.of(error, isLand ? "no" : null);

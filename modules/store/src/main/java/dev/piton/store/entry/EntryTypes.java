@@ -33,6 +33,7 @@ public final class EntryTypes {
     // These raise the version, so their writer checks the voters' releases instead.
     addTypes(V6, BeginHistoryCommand::readFrom, 0x10, 0x14);
     addTypes(V6, ClusterVersionCommand::readFrom, 0x11);
+    addTypes(ClusterVersion.V7, PublishDraftsCommand::readFrom, 0x18);
     addTypes(ClusterVersion.V7, AdvanceCommand::readFrom, 0x19);
   }
 

@@ -1,10 +1,14 @@
 package dev.piton.store.land;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.piton.api.Caller;
+import dev.piton.api.ChangeRecord;
+import dev.piton.api.ClusterVersion;
 import dev.piton.api.Deadline;
 import dev.piton.api.DraftUpdate;
+import dev.piton.api.Lineage;
 import dev.piton.api.StoredDraftKeys;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
@@ -12,19 +16,24 @@ import dev.piton.model.ErrorCode;
 import dev.piton.model.Limits;
 import dev.piton.model.PitonException;
 import dev.piton.store.entry.Outcome;
+import dev.piton.store.entry.PublishDraftsCommand;
+import dev.piton.store.entry.StoreCommand;
 import dev.piton.store.entry.UpdateDraftsCommand;
 import dev.piton.store.replication.LogClient;
 import dev.piton.store.storage.ChangeRules;
+import dev.piton.store.storage.ChangeTable;
 import dev.piton.store.storage.DraftIndex;
 import dev.piton.store.storage.ObjectTable;
 import dev.piton.store.storage.Storage;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -37,25 +46,15 @@ public final class DraftUpdater {
   private final ChangeRules rules;
   private final LogClient logClient;
   private final Admission admission;
-  private final ChangeLocks locks = new ChangeLocks();
+  private final ChangeTable changes;
 
   /** Orders every update with the lands that require a draft to be open. */
-  private final ChangeLocks landLocks;
+  private final ChangeLocks locks;
 
-  private final BiConsumer<Caller, DraftUpdate.Publish> publicationCheck;
-
-  /**
-   * @param publicationCheck runs on current state, while no other publication of the same changes
-   *     can be proposed
-   */
   public DraftUpdater(
-      Storage storage,
-      LogClient logClient,
-      Admission admission,
-      ChangeLocks landLocks,
-      BiConsumer<Caller, DraftUpdate.Publish> publicationCheck) {
-    this.landLocks = landLocks;
-    this.publicationCheck = publicationCheck;
+      Storage storage, LogClient logClient, Admission admission, ChangeLocks locks) {
+    this.locks = locks;
+    this.changes = new ChangeTable(storage);
     this.objects = storage.getObjects();
     this.index = storage.getDrafts();
     this.rules = new ChangeRules(storage);
@@ -81,7 +80,11 @@ public final class DraftUpdater {
   private void abandonDraft(Caller caller, DraftUpdate.Abandon update) {
     caller.checkCanActFor(readDraft(update.draft()).description().subject());
     if (!index.isAbandoned(update.draft())) {
-      commitUpdate(caller, update);
+      checkUpdate(update);
+      Set<ChangesetId> change = index.readChanges(List.of(update.draft()));
+      LogClient.awaitApplied(
+          proposeUnderLock(Set.of(), change, () -> new UpdateDraftsCommand(update, true)),
+          LogClient.COMMIT_TIMEOUT);
       checkUpdate(update);
     }
   }
@@ -114,15 +117,30 @@ public final class DraftUpdater {
       if (!published.contains(parent) && objects.readChangeset(parent).isDraft()) {
         index.readRow(parent);
       }
+      ChangesetId predecessor = Lineage.findPredecessor(draft);
+      if (predecessor != null
+          && index.readChanges(List.of(predecessor, replacement.source())).size() > 1) {
+        throw PitonException.invalidRequest(
+            "draft="
+                + replacement.draft()
+                + " has predecessor="
+                + predecessor
+                + " of another change");
+      }
       String key = StoredDraftKeys.findKey(draft);
       if (!published.add(replacement.draft()) || (key != null && !keys.add(key))) {
         throw PitonException.invalidRequest(
             "replacements has draft=" + replacement.draft() + " or its key twice");
       }
     }
-    commitUpdate(caller, update);
-    if (published.isEmpty() || published.stream().anyMatch(draft -> index.findRow(draft) == null)) {
-      checkUpdate(update);
+    checkUpdate(update);
+    try {
+      commitPublication(caller, update);
+    } catch (PitonException e) {
+      // An earlier attempt that has succeeded fails the expectations of this one.
+      if (e.getCode() != ErrorCode.CONFLICT || !isListed(update)) {
+        throw e;
+      }
     }
   }
 
@@ -134,68 +152,96 @@ public final class DraftUpdater {
     return changeset;
   }
 
-  private void commitUpdate(Caller caller, DraftUpdate update) {
-    checkUpdate(update);
-    List<ChangesetId> drafts =
-        switch (update) {
-          case DraftUpdate.Abandon(ChangesetId draft) -> List.of(draft);
-          case DraftUpdate.Publish publish -> publish.listSources();
-        };
-    Runnable release =
-        landLocks.acquireLock(
-            Set.of(), index.readChanges(drafts), Deadline.after(LogClient.LEADER_TIMEOUT));
-    CompletableFuture<Outcome> outcome;
-    try {
-      outcome =
-          update instanceof DraftUpdate.Publish publish
-              ? proposePublish(caller, publish)
-              : logClient.proposeEntry(new UpdateDraftsCommand(update, true), null);
-    } catch (RuntimeException e) {
-      release.run();
-      throw e;
+  /**
+   * Below cluster version 7 the entry has no expectations, so the lock alone keeps them true until
+   * it is applied.
+   */
+  private void commitPublication(Caller caller, DraftUpdate.Publish publish) {
+    boolean isCompareAndSwap = logClient.getClusterVersion() >= ClusterVersion.V7;
+    Set<ChangesetId> updated =
+        index.readChanges(
+            Stream.concat(
+                    publish.listSources().stream(),
+                    publish.expectations().stream().map(DraftUpdate.Expectation::source))
+                .toList());
+    CompletableFuture<Outcome> outcome =
+        proposeUnderLock(
+            isCompareAndSwap ? Set.of() : updated,
+            updated,
+            () -> {
+              logClient.awaitReadIndex();
+              List<DraftUpdate.Expectation> expectations = checkPublication(caller, publish);
+              return isCompareAndSwap
+                  ? new PublishDraftsCommand(publish.withExpectations(expectations))
+                  : new UpdateDraftsCommand(publish.withExpectations(List.of()), true);
+            });
+    boolean isRejected =
+        Deadline.after(LogClient.COMMIT_TIMEOUT).awaitCompletion(outcome)
+            && outcome.join() == Outcome.REJECTED;
+    if (!isRejected) {
+      LogClient.awaitApplied(outcome, Duration.ZERO);
     }
-    LogClient.awaitApplied(outcome.whenComplete((_, _) -> release.run()), LogClient.COMMIT_TIMEOUT);
+    if (!isListed(publish)) {
+      checkUpdate(publish);
+    }
+    if (isRejected) {
+      throw new PitonException(
+          ErrorCode.CONFLICT, "a change has another open draft, or was closed");
+    }
+  }
+
+  /** Returns whether an attempt of {@code publish} has listed its drafts. */
+  private boolean isListed(DraftUpdate.Publish publish) {
+    return !publish.replacements().isEmpty()
+        && publish.replacements().stream().allMatch(each -> index.findRow(each.draft()) != null);
+  }
+
+  /** Returns the expectations of {@code publish}, each with a revision. */
+  private List<DraftUpdate.Expectation> checkPublication(
+      Caller caller, DraftUpdate.Publish publish) {
+    List<DraftUpdate.Expectation> expectations = new ArrayList<>();
+    for (DraftUpdate.Expectation expected : publish.expectations()) {
+      ChangeRecord record = changes.readRecord(expected.source());
+      if (!Objects.equals(record.findOpenDraft(), expected.openDraft())
+          || record.revision() != requireNonNullElse(expected.revision(), record.revision())) {
+        throw new PitonException(
+            ErrorCode.CONFLICT,
+            "the change of draft=" + expected.source() + " has another open draft, or was closed");
+      }
+      expectations.add(record.toExpectation());
+    }
+    Set<ChangesetId> dropped =
+        index.readChanges(
+            publish.droppedDrafts().stream().map(DraftUpdate.DroppedDraft::source).toList());
+    for (ChangeRecord record : changes.readRecords(publish.listSources())) {
+      // A node of release 0.6.0 does not see a recorded drop. It would repeat a CONFLICT.
+      if (record.isDiscarded()
+          && !dropped.contains(record.id())
+          && !mayRestore(caller, record, publish)) {
+        throw PitonException.invalidRequest(
+            "change=%s is closed, so only subject=%s can apply it again, at the top of a stack"
+                .formatted(record.id(), PitonException.quoteValue(record.proposer())));
+      }
+    }
+    return expectations;
+  }
+
+  private boolean mayRestore(Caller caller, ChangeRecord record, DraftUpdate.Publish publish) {
+    return record.proposer().equals(caller.subject())
+        && record.id().equals(index.readRow(publish.replacements().getLast().source()).change());
   }
 
   /** The lock lasts as long as the proposal, which can outlast its request. */
-  private CompletableFuture<Outcome> proposePublish(Caller caller, DraftUpdate.Publish publish) {
-    Set<ChangesetId> updatedChanges = index.readChanges(publish.listSources());
+  private CompletableFuture<Outcome> proposeUnderLock(
+      Set<ChangesetId> checked, Set<ChangesetId> updated, Supplier<StoreCommand> entry) {
     Runnable release =
-        locks.acquireLock(
-            index.readChanges(
-                Stream.concat(
-                        publish.listSources().stream(),
-                        publish.expectations().stream().map(DraftUpdate.Expectation::source))
-                    .toList()),
-            updatedChanges,
-            Deadline.after(LogClient.LEADER_TIMEOUT));
+        locks.acquireLock(checked, updated, Deadline.after(LogClient.LEADER_TIMEOUT));
     try {
       OptionalLong term = logClient.getLeaderTerm();
-      checkPublication(caller, publish);
-      return logClient
-          .proposeEntry(term, new UpdateDraftsCommand(publish.withoutExpectations(), true), null)
-          .whenComplete((_, _) -> release.run());
+      return logClient.proposeEntry(term, entry.get(), null).whenComplete((_, _) -> release.run());
     } catch (RuntimeException e) {
       release.run();
       throw e;
     }
-  }
-
-  private void checkPublication(Caller caller, DraftUpdate.Publish publish) {
-    logClient.awaitReadIndex();
-    if (!publish.replacements().isEmpty()
-        && publish.replacements().stream().allMatch(each -> index.findRow(each.draft()) != null)) {
-      return; // An earlier attempt has succeeded.
-    }
-    for (DraftUpdate.Expectation expected : publish.expectations()) {
-      ChangesetId open =
-          index.readStatuses(List.of(expected.source()), objects).getFirst().openDraft();
-      if (!Objects.equals(open, expected.openDraft())) {
-        throw new PitonException(
-            ErrorCode.CONFLICT,
-            "the change of draft=" + expected.source() + " has another open draft");
-      }
-    }
-    publicationCheck.accept(caller, publish);
   }
 }

@@ -2,6 +2,7 @@ package dev.piton.store.land;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.api.AbandonedDraftException;
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
 import dev.piton.api.ClusterVersion;
@@ -177,7 +178,7 @@ public final class DraftWriter {
   private @Nullable ChangesetId findKeyHolder(Changeset draft) {
     DraftIndex.Row holder = storage.getDrafts().findKeyHolder(draft);
     if (holder != null && holder.state() == DraftState.ABANDONED) {
-      throw StoredDraftKeys.createAbandonedError(holder.id());
+      throw new AbandonedDraftException(holder.id());
     }
     return holder == null ? null : holder.id();
   }

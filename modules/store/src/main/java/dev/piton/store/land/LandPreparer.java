@@ -164,7 +164,7 @@ final class LandPreparer {
                       header.id(),
                       Text.empty(),
                       Lineage.createLandExtensions(
-                          drafts.readProposer(header.id(), objects), Lineage.findReverted(draft))),
+                          drafts.readProposer(header.id(), objects), List.of(draft))),
                   rewriteCopySources(draft.files(), stack.base().id(), lowerPaths, staging)));
           draft
               .files()
@@ -186,10 +186,7 @@ final class LandPreparer {
     Map<String, String> extensions =
         Lineage.createLandExtensions(
             drafts.readProposer(topId, objects),
-            stack.drafts().size() == 1 ? Lineage.findReverted(stack.getTop()) : null);
-    if (stack.drafts().size() > 1) {
-      extensions.put(Lineage.SQUASHED_KEY, "true");
-    }
+            stack.drafts().stream().map(each -> each.changeset()).toList());
     return new ImportedCommit(
         new Description(
             author,

@@ -173,7 +173,7 @@ public final class ChangeRules {
                     && hasLandedAfter(row, readBaseSequence(draft.id()))));
   }
 
-  private boolean hasLandedAfter(Row row, long sequence) {
+  boolean hasLandedAfter(Row row, long sequence) {
     return row.landedAs() != null
         && objects.readChangeset(row.landedAs()).getLandedSequence() > sequence;
   }

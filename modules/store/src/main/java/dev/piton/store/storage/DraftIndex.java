@@ -3,16 +3,13 @@ package dev.piton.store.storage;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.DraftState;
-import dev.piton.api.DraftStatus;
 import dev.piton.api.StoredDraftKeys;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Decoder;
 import dev.piton.model.Encoder;
 import dev.piton.model.PitonException;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -163,51 +160,6 @@ public final class DraftIndex {
                 input.readVarint(),
                 DraftState.fromCode(input.readByte()),
                 input.readOptional(Decoder::readChangesetId)));
-  }
-
-  /** Implements {@link DraftService#readStatuses}. */
-  public List<DraftStatus> readStatuses(List<ChangesetId> drafts, ObjectTable objects) {
-    return drafts.stream()
-        .map(this::findRow)
-        .filter(Objects::nonNull)
-        .map(row -> readStatus(row, objects))
-        .toList();
-  }
-
-  private DraftStatus readStatus(Row draft, ObjectTable objects) {
-    ChangesetId openDraft = null;
-    List<DraftStatus.Landing> landings = new ArrayList<>();
-    DraftState state = draft.state();
-    for (Row row : listStableChangeRows(draft.change())) {
-      if (row.number() == draft.number()) {
-        state = row.state(); // An entry may have been applied since the read of draft.
-      }
-      if (row.state() == DraftState.OPEN) {
-        openDraft = row.id();
-      } else if (row.landedAs() != null) {
-        landings.add(
-            new DraftStatus.Landing(
-                row.id(),
-                row.landedAs(),
-                objects.readChangeset(row.landedAs()).getLandedSequence()));
-      }
-    }
-    String owner = objects.readChangeset(draft.change()).description().subject();
-    return new DraftStatus(draft.id(), draft.change(), state, owner, openDraft, landings);
-  }
-
-  /**
-   * An entry can be applied between the reads of two rows. No state recurs, so two equal lists are
-   * a snapshot.
-   */
-  private List<Row> listStableChangeRows(ChangesetId change) {
-    List<Row> rows = listChangeRows(change);
-    List<Row> previous;
-    do {
-      previous = rows;
-      rows = listChangeRows(change);
-    } while (!rows.equals(previous));
-    return rows;
   }
 
   /** Returns the drafts of {@code change}, oldest first. */

@@ -189,6 +189,11 @@ public final class DraftIndexWriter {
     }
   }
 
+  boolean isOpen(ChangesetId id) {
+    Row row = findRow(id);
+    return row != null && row.state() == DraftState.OPEN;
+  }
+
   private @Nullable Row findRow(ChangesetId id) {
     Row row = changedRows.get(id);
     return row != null ? row : index.findRow(id);

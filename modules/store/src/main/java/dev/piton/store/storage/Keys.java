@@ -1,5 +1,6 @@
 package dev.piton.store.storage;
 
+import dev.piton.model.ChangesetId;
 import dev.piton.model.Digest;
 import dev.piton.model.Encoder;
 import dev.piton.model.GitCommitId;
@@ -22,6 +23,7 @@ final class Keys {
   static final byte[] RESTORED_SEQUENCE = {'N'};
   static final byte[] CLUSTER_VERSION = {'V'};
   static final byte[] DRAFT_PREFIX = {'d'};
+  static final byte[] CHANGE_PREFIX = {'C'};
   static final byte[] BACKLOG_PREFIX = {'b'};
   static final byte[] SEQUENCE_PREFIX = {'s'};
   static final byte[] UPLOAD_PREFIX = {'u'};
@@ -52,6 +54,10 @@ final class Keys {
 
   static byte[] encodeDraft(long logIndex) {
     return encodeNumber(DRAFT_PREFIX, logIndex);
+  }
+
+  static byte[] encodeChange(ChangesetId change) {
+    return addPrefix(CHANGE_PREFIX, change.digest().toBytes());
   }
 
   static byte[] encodeBacklogItem(long sequence) {

@@ -25,6 +25,7 @@ final class StateDigests {
         };
     Database database = storage.getDatabase();
     RecordStreams.streamRecords(database, Column.MAIN, Keys.DRAFT_PREFIX).forEach(addRecord);
+    RecordStreams.streamRecords(database, Column.MAIN, Keys.CHANGE_PREFIX).forEach(addRecord);
     RecordStreams.streamRecords(database, Column.DRAFTS, DraftKeys.STATE_BLOCK_PREFIX)
         .forEach(addRecord);
     RecordStreams.streamRecords(database, Column.LOOKUPS, Keys.UPLOAD_PREFIX)

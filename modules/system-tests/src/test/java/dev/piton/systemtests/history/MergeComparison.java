@@ -11,7 +11,7 @@ import dev.piton.api.Revision;
 import dev.piton.api.query.ConflictException;
 import dev.piton.api.query.Page;
 import dev.piton.api.query.PageRequest;
-import dev.piton.api.query.Queries;
+import dev.piton.client.PitonClient;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.FileMode;
@@ -63,13 +63,13 @@ final class MergeComparison {
 
   private final GitHistoryFixture git;
   private final Repository repository;
-  private final Queries queries;
+  private final PitonClient client;
   private final Caller caller;
 
-  MergeComparison(GitHistoryFixture git, Repository repository, Queries queries, Caller caller) {
+  MergeComparison(GitHistoryFixture git, Repository repository, PitonClient client, Caller caller) {
     this.git = git;
     this.repository = repository;
-    this.queries = queries;
+    this.client = client;
     this.caller = caller;
   }
 
@@ -176,11 +176,11 @@ final class MergeComparison {
       Revision draft =
           new Revision.Id(
               replay.kind.equals("revert")
-                  ? queries.revertChangeset(caller, base, onto, AUTHOR)
-                  : queries.rebaseDraft(caller, createDraft(base, change), onto));
+                  ? client.revertChangeset(caller, base, onto, AUTHOR)
+                  : client.rebaseDraft(caller, createDraft(base, change), onto));
       Page.visitPages(
           PageRequest.FIRST,
-          page -> queries.showChangeset(draft, page),
+          page -> client.showChangeset(draft, page),
           page ->
               page.files()
                   .forEach(file ->

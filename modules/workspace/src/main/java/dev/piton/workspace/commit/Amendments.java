@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.piton.api.Blobs;
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
+import dev.piton.api.ChangeRecord;
 import dev.piton.api.DraftService;
 import dev.piton.api.DraftStatus;
 import dev.piton.api.DraftUpdate;
@@ -14,6 +15,7 @@ import dev.piton.api.Lineage;
 import dev.piton.api.Repository;
 import dev.piton.api.Revision;
 import dev.piton.api.Squash;
+import dev.piton.merge.PathValues;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Description;
@@ -22,7 +24,6 @@ import dev.piton.model.PathSelection;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.Text;
-import dev.piton.query.merge.PathValues;
 import dev.piton.query.read.DraftStack;
 import dev.piton.workspace.Workspace;
 import dev.piton.workspace.scan.WorkspaceStatus;
@@ -121,13 +122,19 @@ public final class Amendments {
                   () -> drafts.stageDraft(caller, change),
                   id -> drafts.readStatuses(List.of(id)).isEmpty())
               : drafts.stageDraft(caller.ensureDraftKey(), change);
-      DraftStatus status = drafts.readStatuses(List.of(draft)).getFirst();
-      ChangesetId open = status.openDraft();
+      ChangeRecord record =
+          requireNonNull(ChangeRecord.readRecords(repository, List.of(draft)).get(draft));
+      ChangesetId open = record.findOpenDraft();
       if (open != null && hasSameContent(repository, open, staged)) {
         return open;
       }
-      checkAmendable(repository, status);
-      if (drafts.tryPublishDrafts(caller, DraftUpdate.Publish.ofReplacement(status, staged))) {
+      checkAmendable(repository, record, draft);
+      DraftUpdate.Publish publish =
+          new DraftUpdate.Publish(
+              List.of(new DraftUpdate.Replacement(draft, staged)),
+              List.of(),
+              List.of(record.toExpectation()));
+      if (drafts.tryPublishDrafts(caller, publish)) {
         return staged;
       }
     }
@@ -145,7 +152,9 @@ public final class Amendments {
   }
 
   /** An amendment may replace a queue's rebases of the draft, but no edits that it has not seen. */
-  private static void checkAmendable(Repository repository, DraftStatus status) {
+  private static void checkAmendable(
+      Repository repository, ChangeRecord record, ChangesetId draft) {
+    DraftStatus status = record.getStatus(draft);
     long baseSequence = DraftStack.readStack(repository, status.draft()).getBaseSequence();
     if (!status.landings().isEmpty() && status.landings().getLast().sequence() > baseSequence) {
       throw new WorkspaceException(
@@ -153,17 +162,11 @@ public final class Amendments {
               .formatted(status.draft(), status.landings().getLast().changeset()));
     }
     ChangesetId open = status.openDraft();
-    if (open != null
-        && !findVersion(repository, open).equals(findVersion(repository, status.draft()))) {
+    if (open != null && record.getMember(open).version() != record.getMember(draft).version()) {
       throw new PitonException(
           ErrorCode.CONFLICT,
           "draft=%s was superseded by draft=%s, which has other content; run piton update --merge --rev %2$s, then amend that"
               .formatted(status.draft(), open));
     }
-  }
-
-  private static ChangesetId findVersion(Repository repository, ChangesetId draft) {
-    ChangesetId source = Lineage.findRebaseSource(repository.readChangeset(draft));
-    return source == null ? draft : findVersion(repository, source);
   }
 }

@@ -2,6 +2,8 @@ package dev.piton.workspace.commit;
 
 import dev.piton.api.Blobs;
 import dev.piton.api.Repository;
+import dev.piton.merge.ConflictMarkers;
+import dev.piton.merge.PathValues;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.FileMode;
@@ -9,8 +11,6 @@ import dev.piton.model.PathSelection;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeValue;
-import dev.piton.query.merge.ConflictMarkers;
-import dev.piton.query.merge.PathValues;
 import dev.piton.workspace.Workspace;
 import dev.piton.workspace.scan.LocalChange;
 import dev.piton.workspace.scan.LocalFiles;

@@ -1,27 +1,31 @@
 package dev.piton.workspace.commit;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.piton.api.Caller;
+import dev.piton.api.Change;
 import dev.piton.api.DraftStatus;
 import dev.piton.api.FileEdit;
 import dev.piton.api.Repository;
 import dev.piton.api.Revision;
 import dev.piton.api.query.AuthorRights;
 import dev.piton.api.query.ConflictException;
-import dev.piton.api.query.Queries;
+import dev.piton.api.query.Resolution;
+import dev.piton.api.query.Rewrites;
+import dev.piton.merge.DraftRewriter;
+import dev.piton.merge.PathValues;
+import dev.piton.merge.RebasePreview;
 import dev.piton.model.BlobId;
 import dev.piton.model.ChangesetId;
+import dev.piton.model.Digest;
 import dev.piton.model.ErrorCode;
-import dev.piton.model.FileMode;
-import dev.piton.model.GitCommitId;
+import dev.piton.model.ErrorReason;
 import dev.piton.model.PathSelection;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeDiff;
-import dev.piton.query.merge.DraftRewriter;
-import dev.piton.query.merge.PathValues;
 import dev.piton.query.read.DraftStack;
 import dev.piton.query.read.LogEntries.Header;
-import dev.piton.query.read.Snapshot;
 import dev.piton.workspace.Workspace;
 import dev.piton.workspace.checkout.Differences;
 import dev.piton.workspace.files.SystemCallException;
@@ -33,6 +37,7 @@ import dev.piton.workspace.state.PendingRebase;
 import dev.piton.workspace.state.WorkspaceException;
 import dev.piton.workspace.update.UpdateRequest;
 import dev.piton.workspace.update.UpdateResult;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -44,13 +49,15 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Rebases a workspace's drafts on the server. To show conflicts, the workspace moves to a preview:
- * the rebase whose resolutions are the versions with conflict markers. Resolving them repeats the
- * rebase with the files on disk, so no marker is left in any draft of the result.
+ * Rebases a workspace's drafts on the server. At the first draft that conflicts, the workspace
+ * moves to a preview: the rebase up to that draft, with conflict markers. Resolving them repeats
+ * the rebase with the files on disk, so no marker is left in any draft of the result.
+ *
+ * @param caller has its subject, because a preview runs in this process
  */
-public record Rebases(Workspace workspace, Queries queries, Caller caller, AuthorRights rights) {
-  public Rebases(Workspace workspace, Queries queries, Caller caller) {
-    this(workspace, queries, caller, AuthorRights.DEFAULT);
+public record Rebases(Workspace workspace, Rewrites rewrites, Caller caller, AuthorRights rights) {
+  public Rebases(Workspace workspace, Rewrites rewrites, Caller caller) {
+    this(workspace, rewrites, caller, AuthorRights.DEFAULT);
   }
 
   /** Moves the workspace's drafts, if it has any, and its local changes onto {@code onto}. */
@@ -69,9 +76,11 @@ public record Rebases(Workspace workspace, Queries queries, Caller caller, Autho
     workspace.checkNoPendingRebase();
     ChangesetId ontoId = onto.resolveId(workspace.getRepository());
     if (!keepsConflicts) {
-      checkLocalEdits(
-          new DraftRewriter(workspace.getRepository())
-              .previewRebase(caller, draft, ontoId, List.of()));
+      RebasePreview preview = previewRebase(draft, ontoId, List.of());
+      if (preview.conflict() != null) {
+        throw preview.conflict();
+      }
+      checkLocalEdits(preview.result());
     }
     ChangesetId result;
     try {
@@ -80,7 +89,12 @@ public record Rebases(Workspace workspace, Queries queries, Caller caller, Autho
       if (!keepsConflicts) {
         throw e;
       }
-      return previewConflicts(draft, e);
+      RebasePreview preview = previewRebase(draft, ontoId, List.of());
+      if (preview.conflict() == null) {
+        throw e;
+      }
+      checkNoEditsAbove(requireNonNull(preview.conflict().getDraft()), draft);
+      return moveToConflicts(draft, preview, List.of());
     }
     return result.equals(ontoId)
         ? workspace.update(UpdateRequest.of(new Revision.Id(result), keepsConflicts))
@@ -116,18 +130,49 @@ public record Rebases(Workspace workspace, Queries queries, Caller caller, Autho
     }
   }
 
-  private UpdateResult previewConflicts(ChangesetId draft, ConflictException conflict) {
+  private RebasePreview previewRebase(
+      ChangesetId draft, ChangesetId onto, List<Resolution> resolutions) {
+    return new DraftRewriter(workspace.getRepository())
+        .previewRebase(caller, draft, onto, resolutions, rights);
+  }
+
+  /** The preview lacks the drafts above {@code conflicting}, on which a local edit may depend. */
+  private void checkNoEditsAbove(ChangesetId conflicting, ChangesetId top) {
+    Repository repository = workspace.getRepository();
+    Set<RepositoryPath> paths = new TreeSet<>();
+    DraftStack.readStack(repository, top).drafts().reversed().stream()
+        .takeWhile(draft -> !draft.id().equals(conflicting))
+        .forEach(draft ->
+            draft
+                .changeset()
+                .files()
+                .iterateFiles(repository::readObject)
+                .forEachRemaining(file -> paths.add(file.path())));
+    if (!paths.isEmpty()) {
+      paths.retainAll(
+          workspace.getStatus().scan().changes().stream()
+              .map(LocalChange::path)
+              .collect(Collectors.toSet()));
+    }
+    if (!paths.isEmpty()) {
+      throw new PitonException(
+          ErrorCode.CONFLICT,
+          "draft=%s conflicts, and the drafts above it have files with local changes: %s; nothing was changed. Commit those first"
+              .formatted(conflicting, WorkspaceException.describePaths(paths)));
+    }
+  }
+
+  private UpdateResult moveToConflicts(
+      ChangesetId draft, RebasePreview rebase, List<Resolution> resolutions) {
+    ConflictException conflict = requireNonNull(rebase.conflict());
+    ChangesetId preview = rebase.result();
     List<RepositoryPath> paths = conflict.getPaths();
-    ChangesetId preview =
-        new DraftRewriter(workspace.getRepository())
-            .previewRebase(
-                caller,
-                draft,
-                conflict.getOnto(),
-                conflict.getConflicts().stream().map(Rebases::toPreviewEdit).toList());
-    List<RepositoryPath> displacedPaths = listDisplacedPaths(conflict, preview);
+    List<RepositoryPath> displacedPaths = listDisplacedPaths(conflict, rebase.parent(), preview);
+    PendingRebase.Progress progress =
+        new PendingRebase.Progress(
+            requireNonNull(conflict.getDraft()), resolutions, rights == AuthorRights.RESTORE);
     workspace.writePendingRebase(
-        new PendingRebase(draft, conflict.getOnto(), preview, paths, displacedPaths));
+        new PendingRebase(draft, conflict.getOnto(), preview, paths, displacedPaths, progress));
     PathSelection selection = PathSelection.of(workspace.getState().paths());
     UpdateResult result =
         workspace.update(
@@ -148,7 +193,8 @@ public record Rebases(Workspace workspace, Queries queries, Caller caller, Autho
   }
 
   /** The server names only the draft's side of a conflict between a file and a directory. */
-  private List<RepositoryPath> listDisplacedPaths(ConflictException conflict, ChangesetId preview) {
+  private List<RepositoryPath> listDisplacedPaths(
+      ConflictException conflict, ChangesetId parent, ChangesetId preview) {
     List<RepositoryPath> paths =
         conflict.getConflicts().stream()
             .filter(entry -> entry.merged() != null)
@@ -158,8 +204,7 @@ public record Rebases(Workspace workspace, Queries queries, Caller caller, Autho
       return List.of();
     }
     Repository repository = workspace.getRepository();
-    PathValues onto =
-        new PathValues(repository, repository.readChangeset(conflict.getOnto()).root());
+    PathValues onto = new PathValues(repository, repository.readChangeset(parent).root());
     onto.loadPaths(paths);
     Set<RepositoryPath> collisions = new TreeSet<>();
     for (RepositoryPath path : paths) {
@@ -176,35 +221,42 @@ public record Rebases(Workspace workspace, Queries queries, Caller caller, Autho
       return List.of();
     }
     return Differences.listDifferences(
-            repository, conflict.getOnto(), preview, List.copyOf(collisions), Integer.MAX_VALUE)
+            repository, parent, preview, List.copyOf(collisions), Integer.MAX_VALUE)
         .stream()
         .filter(difference -> difference.newValue() == null)
         .map(TreeDiff.Difference::path)
         .toList();
   }
 
-  private static FileEdit toPreviewEdit(ConflictException.Conflict conflict) {
-    String id = conflict.merged();
-    return id == null
-        ? new FileEdit.Delete(conflict.path())
-        : new FileEdit.Write(
-            conflict.path(),
-            conflict.mode() == FileMode.SUBMODULE
-                ? new FileEdit.Submodule(new GitCommitId(id))
-                : new FileEdit.Uploaded(BlobId.parse(id)),
-            conflict.mode(),
-            null);
-  }
-
   /**
    * Completes a pending rebase with the conflicting files as they are on disk; other local changes
-   * stay local. Returns false if there is none.
+   * stay local. Returns false if there is none. Throws CONFLICT if the next draft conflicts too.
    */
   public boolean finishRebase(CommitRequest request) {
     PendingRebase rebase = workspace.findPendingRebase();
     if (rebase == null) {
       return false;
     }
+    PendingRebase.Progress progress = getProgress(rebase);
+    new Rebases(workspace, rewrites, caller, progress.restores() ? AuthorRights.RESTORE : rights)
+        .resolveConflicts(rebase, progress, request);
+    return true;
+  }
+
+  private PendingRebase.Progress getProgress(PendingRebase rebase) {
+    if (rebase.progress() != null) {
+      return rebase.progress();
+    }
+    if (DraftStack.readStack(workspace.getRepository(), rebase.draft()).drafts().size() > 1) {
+      throw new WorkspaceException(
+          "an earlier release began this rebase of a stack, which is now resolved draft by draft; copy the resolved files away, then run piton update --merge --rev %s and piton rebase --merge"
+              .formatted(rebase.draft()));
+    }
+    return new PendingRebase.Progress(rebase.draft(), List.of(), false);
+  }
+
+  private void resolveConflicts(
+      PendingRebase rebase, PendingRebase.Progress progress, CommitRequest request) {
     WorkspaceStatus status = workspace.getStatus();
     ConflictReview.checkResolved(workspace, status, request);
     Repository repository = workspace.getRepository();
@@ -228,18 +280,22 @@ public record Rebases(Workspace workspace, Queries queries, Caller caller, Autho
     checkRemainingChanges(request, rebase, status, paths);
     List<LocalChange> changes =
         status.scan().changes().stream().filter(change -> paths.contains(change.path())).toList();
-    ChangeBuilder.buildEdits(workspace, status, caller, changes)
-        .forEach(edit -> resolutions.put(edit.path(), edit));
+    List<FileEdit> localEdits = ChangeBuilder.buildEdits(workspace, status, caller, changes);
+    localEdits.forEach(edit -> resolutions.put(edit.path(), edit));
     checkDisplacedConflicts(rebase, resolutions);
+    List<Resolution> allResolutions = new ArrayList<>(progress.resolutions());
+    allResolutions.addAll(
+        Resolution.ofEdits(progress.conflictingDraft(), List.copyOf(resolutions.values())));
+    boolean isTop = progress.conflictingDraft().equals(rebase.draft());
+    if (!isTop) {
+      continueRebase(rebase, progress, allResolutions, localEdits);
+    }
     ChangesetId result =
-        resolveDraft(
-            rebase.draft(),
-            rebase.onto(),
-            List.copyOf(resolutions.values()),
-            request.requireUnchanged());
+        resolveDraft(rebase.draft(), rebase.onto(), allResolutions, request.requireUnchanged());
     UpdateResult update =
         workspace.update(
-            new UpdateRequest(new Revision.Id(result), List.of(), true, paths::contains));
+            new UpdateRequest(
+                new Revision.Id(result), List.of(), true, path -> isTop && paths.contains(path)));
     workspace.writePendingRebase(null);
     // The request's confirmation precedes these conflicts, so it does not cover them.
     if (!update.conflictPaths().isEmpty()) {
@@ -249,7 +305,69 @@ public record Rebases(Workspace workspace, Queries queries, Caller caller, Autho
               .formatted(result, WorkspaceException.describePaths(update.conflictPaths())));
     }
     checkDiscardedDrafts(repository, rebase, result);
-    return true;
+  }
+
+  /**
+   * Makes the resolution of a lower draft part of the workspace's base, so that the next move
+   * applies the later drafts to its files. Moves to the next conflict and throws, if there is one.
+   */
+  private void continueRebase(
+      PendingRebase rebase,
+      PendingRebase.Progress progress,
+      List<Resolution> resolutions,
+      List<FileEdit> localEdits) {
+    RebasePreview next = previewRebase(rebase.draft(), rebase.onto(), resolutions);
+    ConflictException conflict = next.conflict();
+    if (conflict != null && progress.conflictingDraft().equals(conflict.getDraft())) {
+      throw conflict;
+    }
+    List<Resolution> uploaded = resolutions.stream().map(Rebases::toUploaded).toList();
+    if (!localEdits.isEmpty()) {
+      ChangesetId resolved =
+          workspace
+              .getRepository()
+              .getDrafts()
+              .stageDraft(
+                  caller, Change.of(rebase.preview(), "preview", "A resolution", localEdits));
+      workspace.writePendingRebase(
+          new PendingRebase(
+              rebase.draft(),
+              rebase.onto(),
+              resolved,
+              List.of(),
+              List.of(),
+              new PendingRebase.Progress(
+                  progress.conflictingDraft(), uploaded, progress.restores())));
+      Set<RepositoryPath> paths =
+          localEdits.stream().map(FileEdit::path).collect(Collectors.toSet());
+      workspace.moveBase(
+          new UpdateRequest(new Revision.Id(resolved), List.of(), true, paths::contains),
+          state -> state.withoutUnresolvedPaths(paths::contains));
+    }
+    if (conflict != null) {
+      UpdateResult update = moveToConflicts(rebase.draft(), next, uploaded);
+      throw new PitonException(
+          ErrorCode.CONFLICT,
+          "draft=%s is resolved, and the next one, draft=%s, conflicts at %s; nothing was committed or landed. Resolve those, and repeat the command"
+              .formatted(
+                  progress.conflictingDraft(),
+                  conflict.getDraft(),
+                  WorkspaceException.describePaths(update.conflictPaths())));
+    }
+  }
+
+  /** The preview has stored the inline content of {@code resolution}. */
+  private static Resolution toUploaded(Resolution resolution) {
+    return resolution.edit() instanceof FileEdit.Write write
+            && write.content() instanceof FileEdit.Inline(byte[] bytes)
+        ? new Resolution(
+            resolution.draft(),
+            new FileEdit.Write(
+                write.path(),
+                new FileEdit.Uploaded(new BlobId(Digest.compute(bytes))),
+                write.mode(),
+                write.copyFrom()))
+        : resolution;
   }
 
   /**
@@ -269,8 +387,7 @@ public record Rebases(Workspace workspace, Queries queries, Caller caller, Autho
       if (!keptChanges.contains(status.change())
           && !status.landings().isEmpty()
           && status.landings().getLast().sequence() > baseSequence
-          && !new DraftRewriter(repository)
-              .isReverted(caller, status.landings().getLast().draft())) {
+          && !new DraftRewriter(repository).isReverted(status.landings().getLast().draft())) {
         throw new WorkspaceException(
             "the rebase was completed as %s without draft=%s, but its change has already landed as %s; to withdraw it, revert that changeset"
                 .formatted(result, status.draft(), status.landings().getLast().changeset()));
@@ -306,7 +423,8 @@ public record Rebases(Workspace workspace, Queries queries, Caller caller, Autho
             rebase.onto(),
             rebase.preview(),
             rebase.conflictPaths(),
-            rebase.displacedPaths().stream().filter(path -> !freedPaths.contains(path)).toList()));
+            rebase.displacedPaths().stream().filter(path -> !freedPaths.contains(path)).toList(),
+            rebase.progress()));
     throw new PitonException(
         ErrorCode.CONFLICT,
         ("main's files %s also conflict with draft %s, and have no version on disk; nothing was committed."
@@ -336,7 +454,7 @@ public record Rebases(Workspace workspace, Queries queries, Caller caller, Autho
     }
   }
 
-  /** The server resolves a rebase whole, so a review of some of its files cannot complete it. */
+  /** The server resolves a draft whole, so a review of some of its files cannot complete it. */
   private static void checkSelected(CommitRequest request, Set<RepositoryPath> conflictPaths) {
     PathSelection selection = PathSelection.of(request.paths());
     List<RepositoryPath> omittedPaths =
@@ -354,25 +472,18 @@ public record Rebases(Workspace workspace, Queries queries, Caller caller, Autho
   private ChangesetId resolveDraft(
       ChangesetId draft,
       ChangesetId onto,
-      List<FileEdit> resolutions,
+      List<Resolution> resolutions,
       List<RepositoryPath> requiredPaths) {
     try {
       if (!requiredPaths.isEmpty() || !resolutions.isEmpty()) {
         // The request of a rebase has no field for required paths, nor for the open drafts that
         // this run saw, so a delayed one would supersede a rerun's resolution.
-        Repository repository = workspace.getRepository();
-        return new DraftRewriter(repository)
-            .rebaseDraft(
-                caller,
-                draft,
-                Snapshot.readSnapshot(repository, onto),
-                resolutions,
-                requiredPaths,
-                rights);
+        return new DraftRewriter(workspace.getRepository())
+            .rebaseDraft(caller, draft, onto, resolutions, requiredPaths, rights);
       }
-      return queries.rebaseDraft(caller, draft, new Revision.Id(onto), resolutions, rights);
+      return rewrites.rebaseDraft(caller, draft, new Revision.Id(onto), resolutions, rights);
     } catch (PitonException e) {
-      if (DraftRewriter.isEmptyRebase(e)) {
+      if (e.getReason() == ErrorReason.EMPTY_REBASE) {
         return onto;
       }
       throw e;

@@ -11,12 +11,12 @@ import dev.piton.api.Repository;
 import dev.piton.api.Revision;
 import dev.piton.api.StoredDraftKeys;
 import dev.piton.api.query.ConflictException;
-import dev.piton.api.query.Queries;
+import dev.piton.api.query.Rewrites;
+import dev.piton.merge.DraftRewriter;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Digest;
 import dev.piton.model.FileChange;
 import dev.piton.model.PitonException;
-import dev.piton.query.merge.DraftRewriter;
 import dev.piton.workspace.Workspace;
 import dev.piton.workspace.state.Base;
 import dev.piton.workspace.update.UpdateResult;
@@ -36,7 +36,7 @@ public final class RevertDrafts {
   private static final int HISTORY_BATCH_SIZE = 1000;
 
   private final Repository repository;
-  private final Queries queries;
+  private final Rewrites rewrites;
   private final Caller caller;
   private final ChangesetId reverted;
   private final @Nullable String author;
@@ -53,13 +53,13 @@ public final class RevertDrafts {
    */
   public RevertDrafts(
       Repository repository,
-      Queries queries,
+      Rewrites rewrites,
       Caller caller,
       ChangesetId reverted,
       @Nullable String author,
       @Nullable Path recordDirectory) {
     this.repository = repository;
-    this.queries = queries;
+    this.rewrites = rewrites;
     this.caller = caller;
     this.reverted = reverted;
     this.author = author;
@@ -85,7 +85,7 @@ public final class RevertDrafts {
     String key = base.isDraft() ? DRAFT_KEY : getMainKey();
     // The key names the revert, and neither its preview nor its rebase.
     Caller unkeyed = new Caller(caller.subject(), caller.scope(), caller.token());
-    Rebases rebases = new Rebases(workspace, queries, unkeyed);
+    Rebases rebases = new Rebases(workspace, rewrites, unkeyed);
     if (!keepsConflicts) {
       return rebases.moveToNewDraft(
           new DraftRewriter(repository).previewRevert(unkeyed, reverted, onto),
@@ -127,7 +127,7 @@ public final class RevertDrafts {
       ChangesetId draft;
       boolean isAbandoned = false;
       try {
-        draft = queries.revertChangeset(keyed, reverted, new Revision.Id(onto), author);
+        draft = rewrites.revertChangeset(keyed, reverted, new Revision.Id(onto), author);
         hasDraft = true;
       } catch (PitonException e) {
         draft = StoredDraftKeys.findAbandonedDraft(e);
@@ -184,7 +184,7 @@ public final class RevertDrafts {
   private ChangesetId ensureOpenDraft(String key, ChangesetId onto, boolean acceptsOlderBase) {
     if (KeyedDrafts.hasKey(caller)) {
       return KeyedDrafts.createDraft(
-          () -> queries.revertChangeset(caller, reverted, new Revision.Id(onto), author),
+          () -> rewrites.revertChangeset(caller, reverted, new Revision.Id(onto), author),
           draft -> hasParent(draft, onto));
     }
     ChangesetId first = findOrCreateDraft(key, onto);

@@ -8,6 +8,7 @@ import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.api.Repository;
 import dev.piton.api.Revision;
+import dev.piton.merge.DraftRewriter;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Digest;
 import dev.piton.model.Encoder;
@@ -16,7 +17,6 @@ import dev.piton.model.PathSelection;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.Text;
-import dev.piton.query.merge.DraftRewriter;
 import dev.piton.workspace.Workspace;
 import dev.piton.workspace.files.SystemCallException;
 import dev.piton.workspace.scan.WorkspaceStatus;
@@ -454,8 +454,7 @@ public final class WorkspaceLander {
       if (landed.isReplayed()
           && land.draft() == null
           && record.request() instanceof LandRequest.OfDraft ofDraft
-          && new DraftRewriter(workspace.getRepository())
-              .isReverted(request.caller(), ofDraft.draft())) {
+          && new DraftRewriter(workspace.getRepository()).isReverted(ofDraft.draft())) {
         return "main has reverted the draft, so the workspace stays at it; piton rebase applies it again";
       }
       workspace.resolveLandedPaths();

@@ -3,9 +3,9 @@ package dev.piton.workspace.scan;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Repository;
+import dev.piton.merge.ConflictMarkers;
 import dev.piton.model.FileMode;
 import dev.piton.model.RepositoryPath;
-import dev.piton.query.merge.ConflictMarkers;
 import dev.piton.workspace.state.LockedWorkspace;
 import dev.piton.workspace.state.PathMarks;
 import dev.piton.workspace.state.WorkspaceState;

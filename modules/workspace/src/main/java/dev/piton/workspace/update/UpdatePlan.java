@@ -1,10 +1,10 @@
 package dev.piton.workspace.update;
 
+import dev.piton.merge.MergedFile;
+import dev.piton.merge.PathValues;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeDiff.Difference;
 import dev.piton.model.TreeValue;
-import dev.piton.query.merge.MergedFile;
-import dev.piton.query.merge.PathValues;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.DirectoryCursor;
 import dev.piton.workspace.files.FileStatus;

@@ -1,6 +1,7 @@
 package dev.piton.workspace.update;
 
 import dev.piton.api.Repository;
+import dev.piton.merge.PathValues;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
@@ -9,7 +10,6 @@ import dev.piton.model.PathSelection;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeDiff;
-import dev.piton.query.merge.PathValues;
 import dev.piton.workspace.checkout.ContentFetcher;
 import dev.piton.workspace.checkout.Differences;
 import dev.piton.workspace.checkout.StagingSink;

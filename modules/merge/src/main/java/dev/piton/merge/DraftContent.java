@@ -1,0 +1,74 @@
+package dev.piton.merge;
+
+import dev.piton.api.BlobUploads;
+import dev.piton.api.Caller;
+import dev.piton.api.Change;
+import dev.piton.api.Repository;
+import dev.piton.model.BlobId;
+import dev.piton.model.BlobRef;
+import dev.piton.model.BlobWriter;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.Digest;
+import dev.piton.model.Limits;
+import dev.piton.model.ObjectId;
+import dev.piton.model.StoredObject;
+import dev.piton.model.TreeValue;
+import dev.piton.query.read.BlobPrefetcher;
+import java.io.ByteArrayInputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Uploads merged content to the repository in batches. Not thread-safe. */
+final class DraftContent implements MergeContent {
+  private static final int BATCH_BYTES = 4 << 20;
+
+  private final Repository repository;
+  private final Caller caller;
+  private final List<StoredObject> batch = new ArrayList<>();
+  private long batchBytes;
+
+  DraftContent(Repository repository, Caller caller) {
+    this.repository = repository;
+    this.caller = caller;
+  }
+
+  @Override
+  public Function<BlobRef, byte[]> openReader(Stream<@Nullable TreeValue> order) {
+    return new BlobPrefetcher(repository, order)::readBytes;
+  }
+
+  /** The repository has the blob only after {@link #flushBatch}. */
+  @Override
+  public BlobRef storeContent(byte[] content) {
+    if (content.length > Limits.MAX_OBJECT_BYTES) {
+      return BlobUploads.putBlob(
+          repository,
+          caller,
+          new BlobId(Digest.compute(content)),
+          () -> new ByteArrayInputStream(content));
+    }
+    BlobRef blob = BlobWriter.writeBlob(content, batch::add);
+    batchBytes += ObjectId.KEY_BYTES + content.length;
+    if (batchBytes >= BATCH_BYTES) {
+      flushBatch();
+    }
+    return blob;
+  }
+
+  /** Returns a draft that is not listed, and has the content that was stored so far. */
+  ChangesetId stageDraft(Change change) {
+    flushBatch();
+    return repository.getDrafts().stageDraft(caller, change);
+  }
+
+  void flushBatch() {
+    if (!batch.isEmpty()) {
+      repository.putObjects(caller, List.copyOf(batch));
+      batch.clear();
+      batchBytes = 0;
+    }
+  }
+}

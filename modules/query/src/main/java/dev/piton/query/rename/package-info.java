@@ -1,0 +1,2 @@
+/** Pairs deleted with added files by their content. */
+package dev.piton.query.rename;
