@@ -31,7 +31,7 @@ files. `StoreStateMachine` went from 454 lines to about 280. Only a land that ap
 | What is the version before the first entry? | 6; the one that the first entry would set | The latter. Otherwise the first write could not use a new type, and an empty cluster would look half upgraded |
 | Does a voter that reported 7 and then went silent count? | Yes, as in the old gates; no | No. It may be in the middle of a rollback. A new or restored cluster still ignores silent voters, since they have no state to lose |
 | Where does a gated migration run? | At the next open; in the entry | In the entry, so every replica has it at the same index. It must therefore be short; a long one needs a cursor and entries of its own |
-| A column below its version | Every reader checks the version; reads find it empty | Empty. A missed check would be a failure that only a mixed cluster shows. A write throws |
+| A column below its version | Every reader checks the version; reads find it empty | Empty. A missed check would be a failure that only a mixed cluster shows. A write is `unavailable`. It was an assertion at first, but a restored store reports version 7 just before its first entry, and the first background writer would have met that |
 | A peer before 0.6.0 | Exit; treat it as silent, and log the advice | Silent. An old binary that is started by mistake must not stop a working store |
 
 ## What I guessed wrong
@@ -49,6 +49,9 @@ files. `StoreStateMachine` went from 454 lines to about 280. Only a land that ap
 |---|---|
 | 0.7.0 leads two stores of 0.6.0, 300 MB land, and one of those is emptied | It loads the leader's snapshot; version 6 |
 | The other two are upgraded | Version 6 after the first, and 7 within 2.5 s of the second; `verify` of the 0.6.0 client finds no problem |
+| A client of 0.7.0 addresses an upgraded follower while 0.6.0 leads | Commits, amendments and reverts work; a squash and a Git clone are refused, with the store to upgrade |
+| Caches are upgraded before the last store, against the procedure | A commit that reaches the 0.6.0 store is a 400, `the encoding has trailing bytes`; `verify` finds no problem |
+| All stores are killed 0, 50, 200 and 1,000 ms after the version rises | They restart at 7, and serve the same Git commit id; `verify` finds no problem |
 | 0.6.0 starts on a database of version 5 | It exits; 0.7.0 then starts on the same files |
 | 0.7.0 starts beside two stores of 0.5.0 | It is never ready, and logs the advice; 0.5.0 then starts on the same files |
 

@@ -13,7 +13,9 @@ public enum ErrorReason {
   /** Another operation or an election has followed the version that the request expected. */
   STALE_VERSION,
   /** A rebase leaves no draft, because its {@code onto} has every edit of the stack. */
-  EMPTY_REBASE;
+  EMPTY_REBASE,
+  /** The number of voters cannot become odd while one is down or behind. */
+  VOTER_NOT_CURRENT;
 
   public String getWireName() {
     return name().toLowerCase(Locale.ROOT);

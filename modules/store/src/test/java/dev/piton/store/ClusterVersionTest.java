@@ -13,6 +13,8 @@ import dev.piton.api.ServiceMethod;
 import dev.piton.consensus.CommittedEntry;
 import dev.piton.consensus.ReplicatedLog;
 import dev.piton.model.Codec;
+import dev.piton.model.ErrorCode;
+import dev.piton.model.PitonException;
 import dev.piton.store.entry.ClusterVersionCommand;
 import dev.piton.store.storage.CheckpointVersion;
 import dev.piton.store.storage.GatedColumns;
@@ -98,7 +100,8 @@ class ClusterVersionTest extends ClusterTestBase {
     try (Storage storage = Storage.open(directory.resolve("storage"), _ -> {})) {
       assertThat(GatedColumns.countRecords(storage)).isZero();
       assertThatThrownBy(() -> GatedColumns.writeRecord(storage))
-          .hasMessageContaining("does not exist at this cluster version");
+          .isInstanceOfSatisfying(
+              PitonException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.UNAVAILABLE));
 
       WriteBuffer buffer = storage.createBuffer();
       storage.raiseClusterVersion(buffer, 7);

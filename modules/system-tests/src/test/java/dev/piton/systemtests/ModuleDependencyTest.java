@@ -109,6 +109,18 @@ class ModuleDependencyTest {
         .check(CLASSES);
   }
 
+  /** The exceptions configure or repair RocksDB's files, and the verifier names the column. */
+  @Test
+  void objectsAreReadThroughTheirStore() {
+    noClasses()
+        .that()
+        .haveNameNotMatching(
+            ".*[.](LooseObjects|Column|Database|DatabaseOptions|DatabaseMerge|ObjectSalvage|CheckpointFiles|StorageVerifier)([$].*)?")
+        .should()
+        .accessField("dev.piton.store.storage.Column", "OBJECTS")
+        .check(CLASSES);
+  }
+
   @Test
   void simulatorIsNotOnTheProductClassPath() throws IOException {
     try (JarFile jar =

@@ -42,7 +42,6 @@ final class Prober {
       LossDeclarations declarations,
       DivergenceDetector divergence) {
     this.nodeId = nodeId;
-
     this.declarations = declarations;
     this.clocks = clocks;
     this.divergence = divergence;
@@ -146,13 +145,13 @@ final class Prober {
     });
   }
 
-  private PeerState receiveResponse(String peerId, byte[] response) {
+  PeerState receiveResponse(String peerId, byte[] response) {
     try {
       var input = RecordCodec.openInput(response);
       PeerState state = PeerState.readFrom(input);
       client.getIncarnations().mergeFrom(input);
       declarations.recordContact(peerId, input);
-      var _ = input.readBoolean(); // Release 0.6.0 reports whether it has had a log.
+      var _ = input.readBoolean(); // Only the response of a release before 0.6.0 lacks it.
       return state;
     } catch (EOFException e) {
       throw new UncheckedIOException(new OutdatedPeerException(peerId, e));

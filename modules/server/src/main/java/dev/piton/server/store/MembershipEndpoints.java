@@ -230,9 +230,12 @@ public final class MembershipEndpoints {
         awaitFollowers(
             voters.stream().filter(name -> !name.equals(config.name())).toList(), 0, _ -> true);
     if (!staleNames.isEmpty()) {
-      throw PitonException.invalidRequest(
+      throw new PitonException(
+          ErrorCode.INVALID_REQUEST,
+          ErrorReason.VOTER_NOT_CURRENT,
           "growing to %d voters needs every voter to be current; first start, repair or remove stores=%s"
-              .formatted(voters.size() + 1, staleNames));
+              .formatted(voters.size() + 1, staleNames),
+          null);
     }
     return voter;
   }

@@ -7,7 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 /**
  * The column families. docs/storage.md specifies their keys and values. New ones go last. Below its
  * cluster version a column does not exist, since an earlier store could not load a snapshot with
- * it: reads find it empty, and a write is a defect.
+ * it: reads find it empty, and a write is UNAVAILABLE.
  */
 enum Column {
   /** The format version, the applied index, the tip and the sequence table. */

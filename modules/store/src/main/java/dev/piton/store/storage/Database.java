@@ -382,7 +382,8 @@ final class Database implements AutoCloseable {
   private ColumnFamilyHandle getHandle(Column column) {
     ColumnFamilyHandle handle = handles.get(column);
     if (handle == null) {
-      throw new IllegalStateException(
+      // A new or restored store reports its version just before the entry that creates the columns.
+      throw PitonException.unavailable(
           "column=" + column + " does not exist at this cluster version");
     }
     return handle;

@@ -47,7 +47,7 @@ public final class GitTable {
   /** Returns whether this replica stores {@code blob}, which a collection may have deleted. */
   public boolean hasBlob(BlobRef blob) {
     return database.readValue(Column.LOOKUPS, Keys.encodeUpload(blob.id())) != null
-        || database.readValue(Column.OBJECTS, blob.getFirstObject().toKey()) != null;
+        || objects.hasObject(blob.getFirstObject());
   }
 
   /** Returns a sink that adds replicated records to {@code buffer}. */

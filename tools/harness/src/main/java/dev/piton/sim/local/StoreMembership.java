@@ -4,6 +4,7 @@ import dev.piton.api.Deadline;
 import dev.piton.client.PitonClient;
 import dev.piton.cluster.LocalCluster;
 import dev.piton.config.NodeConfig.StorePeer;
+import dev.piton.model.ErrorReason;
 import dev.piton.model.PitonException;
 import dev.piton.sim.run.Tasks;
 import dev.piton.sim.trace.TraceEvent.FaultAction;
@@ -173,8 +174,7 @@ final class StoreMembership {
               Map.of("name", store.getName(), "allow_region_majority", true),
               Map.class);
         } catch (PitonException e) {
-          throw expectsRefusal
-                  && String.valueOf(e.getMessage()).contains("needs every voter to be current")
+          throw expectsRefusal && e.getReason() == ErrorReason.VOTER_NOT_CURRENT
               ? new GrowthRefusedException(e)
               : e;
         }
