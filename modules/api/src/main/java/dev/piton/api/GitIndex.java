@@ -47,9 +47,12 @@ public interface GitIndex {
   /** As {@link #findObjects}, for all of any number of {@code ids}. */
   default List<GitObject> findAllObjects(List<GitId> ids, boolean confirmsAbsence) {
     List<GitObject> objects = new ArrayList<>(ids.size());
-    while (objects.size() < ids.size()) {
+    for (long heldBytes = 0; objects.size() < ids.size(); ) {
       int end = Math.min(ids.size(), objects.size() + MAX_BATCH_COUNT);
-      objects.addAll(findObjects(ids.subList(objects.size(), end), confirmsAbsence));
+      List<GitObject> batch = findObjects(ids.subList(objects.size(), end), confirmsAbsence);
+      heldBytes += batch.stream().mapToLong(GitObject::getHeldBytes).sum();
+      RequestContext.getCurrent().holdMemory(heldBytes);
+      objects.addAll(batch);
     }
     return objects;
   }

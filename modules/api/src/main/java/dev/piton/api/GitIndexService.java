@@ -66,10 +66,19 @@ public record GitIndexService(Repository repository) implements GitIndex {
   /** Makes a node answer this service's calls from {@code index}. */
   public static void addHandlers(ServiceRegistry registry, GitIndex index) {
     registry.addHandler(READ_COMMIT, (_, changeset) -> index.readCommit(changeset));
-    registry.addHandler(READ_COMMITS, (_, range) -> index.readCommits(range.last(), range.count()));
+    registry.addHandler(READ_COMMITS, (_, range) -> limitObjects(index.readCommits(range.last(), range.count())));
     registry.addHandler(READ_ID_LISTS, (_, trees) -> index.readIdLists(trees));
     registry.addHandler(
-        FIND_OBJECTS, (_, lookup) -> index.findObjects(lookup.ids(), lookup.confirmsAbsence()));
+        FIND_OBJECTS, (_, lookup) -> limitObjects(index.findObjects(lookup.ids(), lookup.confirmsAbsence())));
+  }
+
+  /** A cache returns all that it holds, which only a response would copy. */
+  private static List<GitObject> limitObjects(List<GitObject> objects) {
+    int count = 0;
+    for (long sizeBytes = 0; count < objects.size() && sizeBytes < MAX_BATCH_BYTES; count++) {
+      sizeBytes += objects.get(count).getHeldBytes();
+    }
+    return objects.subList(0, count);
   }
 
   @Override

@@ -75,12 +75,13 @@ final class Fetch {
     return commits;
   }
 
+  /** libgit2 rejects a newline after these. */
   void writeShallowLines() throws IOException {
     for (GitId id : selectCommits().getNewShallows()) {
-      response.getWriter().writeLine("shallow " + id);
+      response.getWriter().writeText("shallow " + id);
     }
     for (GitId id : selectCommits().getUnshallows()) {
-      response.getWriter().writeLine("unshallow " + id);
+      response.getWriter().writeText("unshallow " + id);
     }
   }
 
@@ -99,7 +100,7 @@ final class Fetch {
             result.addCommitContents(selectedCommits, wants.filter(), wants.hint());
             return result;
           });
-      response.reserveMemory(selection.getContentBytes());
+      response.reserveMemory(PackSender.BUFFER_BYTES + selection.getContentBytes());
       PackSender.sendPack(
           objects,
           selection,

@@ -1,5 +1,12 @@
 package dev.piton.remote;
 
+import java.util.concurrent.atomic.LongAccumulator;
+import dev.piton.api.Deadline;
+import dev.piton.api.RequestContext;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static dev.piton.api.FileEdit.deleteFile;
 import static dev.piton.api.FileEdit.writeText;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -150,6 +157,53 @@ class FetchTest extends RemoteFixture {
 
     assertComplete("a");
     assertThat(runGit("-C a count-objects -v")).contains("in-pack: " + listObjects("a").size());
+  }
+
+  /** libgit2 needs that. */
+  @Test
+  void shallowLinesHaveNoNewline() throws Exception {
+    landVersions(2);
+    String request = "0032want " + readGitId(2) + "\n000ddeepen 1\n0000";
+
+    assertThat(new String(serveRequest(request), UTF_8))
+        .isEqualTo("0034shallow " + readGitId(2) + "0000");
+  }
+
+  @Test
+  void memoryDoesNotGrowWithTheVersionsOfAWideDirectory() throws Exception {
+    repository.landFiles(
+        IntStream.range(0, 4000).mapToObj(index -> writeText("d/f" + index, "")).toList());
+    landVersions(100);
+    String request = "0032want " + readGitId(101) + "\n00000009done\n";
+    LongAccumulator heldBytes = new LongAccumulator(Math::max, 0);
+    RequestContext context =
+        new RequestContext() {
+          @Override
+          public Deadline getDeadline() {
+            return Deadline.after(TIMEOUT);
+          }
+
+          @Override
+          public void holdMemory(long sizeBytes) {
+            heldBytes.accumulate(sizeBytes);
+          }
+        };
+
+    byte[] response =
+        ScopedValue.where(RequestContext.CURRENT, context).call(() -> serveRequest(request));
+
+    assertThat(response.length).isGreaterThan(10 << 20);
+    assertThat(heldBytes.get()).isBetween(1L << 20, 8L << 20);
+  }
+
+  private byte[] serveRequest(String body) throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    remote.serveUploadPack(
+        new RemoteUrl.Whole(null),
+        null,
+        new ByteArrayInputStream(body.getBytes(UTF_8)),
+        new RemoteResponse(output, false, _ -> {}));
+    return output.toByteArray();
   }
 
   @Test

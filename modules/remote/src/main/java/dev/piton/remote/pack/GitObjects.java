@@ -1,5 +1,8 @@
 package dev.piton.remote.pack;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.LongPredicate;
+import java.util.LinkedHashMap;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Blobs;
@@ -32,7 +35,7 @@ public final class GitObjects {
   private static final Duration ARCHIVE_TIMEOUT = Duration.ofSeconds(2);
 
   private static final Duration ARCHIVE_POLL_INTERVAL = Duration.ofMillis(250);
-  private static final int MAX_ARCHIVED_TREE_BYTES = 64 << 20;
+  private static final int MIN_GIT_ENTRY_BYTES = 28;
 
   private final Repository repository;
   private final GitIndex index;
@@ -79,8 +82,11 @@ public final class GitObjects {
     }
   }
 
-  /** Returns each of {@code refs} by its id, in a few round trips. */
-  public Map<GitId, GitTree> loadTrees(Collection<TreeRef> refs) {
+  /**
+   * Returns each of {@code refs} by its id, in a few round trips; or null if {@code isAccepted}
+   * rejects their heap size, which is known before most of that is allocated.
+   */
+  @Nullable Map<GitId, GitTree> tryLoadTrees(Collection<TreeRef> refs, LongPredicate isAccepted) {
     Map<GitId, GitTree> trees = new HashMap<>();
     Map<GitId, TreeId> sources = new HashMap<>();
     Set<GitId> unresolvedIds = new LinkedHashSet<>();
@@ -104,33 +110,61 @@ public final class GitObjects {
         default -> throw new CorruptDataException("Git object " + object.id() + " is not a tree");
       }
     }
+    Map<TreeId, Tree> objects = readTrees(sources.values());
+    long entryCount =
+        objects.values().stream().mapToLong(GitObjects::countEntries).sum()
+            + archivedTrees.stream()
+                .mapToLong(tree -> tree.content().sizeBytes() / MIN_GIT_ENTRY_BYTES)
+                .sum();
+    if (!isAccepted.test(entryCount * GitTree.ENTRY_HEAP_BYTES)) {
+      return null;
+    }
     loadArchivedTrees(archivedTrees, trees);
-    Map<TreeId, List<GitTreeEntry>> entries = loadEntries(sources.values());
+    Map<TreeId, List<GitTreeEntry>> entries = buildEntries(objects);
     sources.forEach((id, source) ->
         trees.put(
             id, new GitTree(new TreeRef(id, source), requireNonNull(entries.get(source)), null)));
     return trees;
   }
 
-  /** Returns the Git entries of each of {@code directories}, in Piton's order. */
-  public Map<TreeId, List<GitTreeEntry>> loadEntries(Collection<TreeId> directories) {
+  /** Returns the Git entries of {@code directory}, in Piton's order. */
+  public List<GitTreeEntry> loadEntries(TreeId directory) {
+    Map<TreeId, Tree> objects = readTrees(List.of(directory));
+    RequestContext.getCurrent()
+        .holdMemory(countEntries(requireNonNull(objects.get(directory))) * GitTree.ENTRY_HEAP_BYTES);
+    return requireNonNull(buildEntries(objects).get(directory));
+  }
+
+  private Map<TreeId, Tree> readTrees(Collection<TreeId> ids) {
+    Map<TreeId, Tree> trees = new LinkedHashMap<>();
+    repository
+        .readObjects(ids)
+        .forEach(object -> trees.put((TreeId) object.id(), repository.parseTree(object)));
+    return trees;
+  }
+
+  private static long countEntries(Tree tree) {
+    return tree.hasShards()
+        ? tree.members().stream().mapToLong(Tree.Member::entryCount).sum()
+        : tree.members().size();
+  }
+
+  /** {@code directories} has the first object of each. */
+  private Map<TreeId, List<GitTreeEntry>> buildEntries(Map<TreeId, Tree> directories) {
     Map<TreeId, Tree> objects = new HashMap<>();
     List<TreeId> unsharded = new ArrayList<>();
-    for (Set<TreeId> pending = new LinkedHashSet<>(directories); !pending.isEmpty(); ) {
+    for (Map<TreeId, Tree> level = directories; !level.isEmpty(); ) {
+      objects.putAll(level);
       Set<TreeId> shards = new LinkedHashSet<>();
-      repository
-          .readObjects(pending)
-          .forEach(object -> {
-            Tree tree = repository.parseTree(object);
-            objects.put((TreeId) object.id(), tree);
-            if (tree.hasShards()) {
-              tree.members().forEach(shard -> shards.add(((Tree.Shard) shard).value().id()));
-            } else {
-              unsharded.add((TreeId) object.id());
-            }
-          });
+      level.forEach((id, tree) -> {
+        if (tree.hasShards()) {
+          tree.members().forEach(shard -> shards.add(((Tree.Shard) shard).value().id()));
+        } else {
+          unsharded.add(id);
+        }
+      });
       shards.removeIf(objects::containsKey);
-      pending = shards;
+      level = readTrees(shards);
     }
     Map<TreeId, GitIdList> lists = new HashMap<>();
     for (int start = 0; start < unsharded.size(); start += GitIndex.MAX_BATCH_COUNT) {
@@ -142,7 +176,7 @@ public final class GitObjects {
       }
     }
     Map<TreeId, List<GitTreeEntry>> entriesById = new HashMap<>();
-    for (TreeId directory : directories) {
+    for (TreeId directory : directories.keySet()) {
       List<GitTreeEntry> entries = new ArrayList<>();
       addEntries(directory, objects, lists, entries);
       entriesById.put(directory, entries);
@@ -166,11 +200,8 @@ public final class GitObjects {
   }
 
   private void loadArchivedTrees(List<GitObject.Stored> archived, Map<GitId, GitTree> trees) {
-    RequestContext.getCurrent()
-        .holdMemory(archived.stream().mapToLong(tree -> tree.content().sizeBytes()).sum());
     List<GitObject.Stored> smallTrees = new ArrayList<>();
     for (GitObject.Stored tree : archived) {
-      Limits.checkLimit("tree size_bytes", tree.content().sizeBytes(), MAX_ARCHIVED_TREE_BYTES);
       if (tree.content().manifest() == null) {
         smallTrees.add(tree);
       } else {

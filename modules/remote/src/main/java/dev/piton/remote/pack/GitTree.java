@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param archivedContent null if the tree is built from its entries
  */
 public record GitTree(TreeRef ref, List<GitTreeEntry> entries, byte @Nullable [] archivedContent) {
-  private static final int ENTRY_HEAP_BYTES = 160;
+  /** With the parsed entry of Piton's tree. */
+  static final int ENTRY_HEAP_BYTES = 300;
 
   /** Returns the tree's bytes, after checking them against the id that its parent has. */
   byte[] formatContent() {

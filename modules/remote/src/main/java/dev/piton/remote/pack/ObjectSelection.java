@@ -32,9 +32,6 @@ import org.jspecify.annotations.Nullable;
  * parents before children, so a base has always been visited before the trees that rely on it.
  */
 public final class ObjectSelection {
-  /** The trees that one round trip loads. */
-  static final int BATCH_TREE_COUNT = 512;
-
   private static final int BATCH_COMMIT_COUNT = 256;
   private static final int PLAN_HEAP_BYTES = 200;
   private static final int LARGE_TREE_COUNT = 20_000;
@@ -63,6 +60,7 @@ public final class ObjectSelection {
       int depth) {}
 
   private final GitObjects objects;
+  private final TreeBatches batches;
   private final Runnable progressListener;
   private final GitIdSet sentIds = new GitIdSet();
   private final GitIdSet expandedIds = new GitIdSet();
@@ -78,6 +76,7 @@ public final class ObjectSelection {
   /** {@code progressListener} is called between steps. */
   public ObjectSelection(GitObjects objects, CommitSelection selection, Runnable progressListener) {
     this.objects = objects;
+    this.batches = new TreeBatches(objects, this::recordProgress);
     this.progressListener = progressListener;
     this.commits = selection.listSentCommits();
     this.commitHeapBytes = selection.getHeapBytes();
@@ -158,20 +157,15 @@ public final class ObjectSelection {
 
   private void runVisits() {
     while (!visits.isEmpty()) {
-      List<Visit> batch = new ArrayList<>();
-      List<TreeRef> refs = new ArrayList<>();
-      while (!visits.isEmpty() && batch.size() < BATCH_TREE_COUNT) {
-        Visit visit = visits.removeFirst();
-        batch.add(visit);
-        refs.add(visit.tree());
-        if (visit.base() != null) {
-          refs.add(visit.base());
-        }
-      }
-      Map<GitId, GitTree> trees = objects.loadTrees(refs);
-      recordProgress(trees.values().stream().mapToLong(GitTree::getHeapBytes).sum());
+      TreeBatches.Batch<Visit> batch =
+          batches.loadBatch(
+              visits,
+              visit ->
+                  visit.base() == null ? List.of(visit.tree()) : List.of(visit.tree(), visit.base()));
+      Map<GitId, GitTree> trees = batch.trees();
       Map<GitId, ObjectFilter> unresolvedBlobs = new HashMap<>();
-      for (Visit visit : batch) {
+      for (Visit visit : batch.items()) {
+        visits.removeFirst();
         expandTree(
             visit,
             requireNonNull(trees.get(visit.tree().id())),

@@ -22,16 +22,19 @@ import java.util.Map;
 
 /** Streams the objects of an {@link ObjectSelection}. Not thread-safe. */
 public final class PackSender {
+  /** The memory of a pack's buffers, whatever its size. */
+  public static final int BUFFER_BYTES = 128 << 10;
+
   private static final int BATCH_BLOB_COUNT = 2048;
 
-  private final GitObjects objects;
+  private final TreeBatches batches;
   private final Repository repository;
   private final ObjectSelection selection;
   private final PackWriter writer;
   private final List<Want> pendingBlobs = new ArrayList<>();
 
   private PackSender(GitObjects objects, ObjectSelection selection, PackWriter writer) {
-    this.objects = objects;
+    this.batches = new TreeBatches(objects, selection::recordProgress);
     this.repository = objects.getRepository();
     this.selection = selection;
     this.writer = writer;
@@ -54,9 +57,8 @@ public final class PackSender {
       writer.writeObject(GitType.COMMIT, commit.commit().content(), true);
     }
     List<TreePlan> plans = selection.getTreePlans();
-    for (int start = 0; start < plans.size(); start += ObjectSelection.BATCH_TREE_COUNT) {
-      writeTrees(
-          plans.subList(start, Math.min(plans.size(), start + ObjectSelection.BATCH_TREE_COUNT)));
+    for (int start = 0; start < plans.size(); ) {
+      start += writeTrees(plans.subList(start, plans.size()));
     }
     for (GitObject object : selection.getLooseObjects()) {
       if (object instanceof GitObject.Inline inline) {
@@ -69,12 +71,12 @@ public final class PackSender {
     writePendingBlobs();
   }
 
-  private void writeTrees(List<TreePlan> plans) throws IOException {
-    Map<GitId, GitTree> trees =
-        objects.loadTrees(
-            plans.stream().filter(plan -> plan.kept() == null).map(TreePlan::tree).toList());
-    selection.recordProgress(0);
-    for (TreePlan plan : plans) {
+  /** Writes a prefix of {@code plans}, and returns its length. */
+  private int writeTrees(List<TreePlan> plans) throws IOException {
+    TreeBatches.Batch<TreePlan> batch =
+        batches.loadBatch(plans, plan -> plan.kept() == null ? List.of(plan.tree()) : List.of());
+    Map<GitId, GitTree> trees = batch.trees();
+    for (TreePlan plan : batch.items()) {
       GitTree tree =
           plan.kept() != null ? plan.kept() : requireNonNull(trees.get(plan.tree().id()));
       if (plan.isSent()) {
@@ -89,6 +91,7 @@ public final class PackSender {
         writeStored(GitType.BLOB, ((TreeValue.File) value).blob());
       }
     }
+    return batch.items().size();
   }
 
   private void writeStored(GitType type, BlobRef content) throws IOException {

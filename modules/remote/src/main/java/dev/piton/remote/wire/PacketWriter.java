@@ -34,7 +34,11 @@ public final class PacketWriter {
 
   /** Appends a newline to {@code line}. */
   public void writeLine(String line) throws IOException {
-    byte[] data = (line + "\n").getBytes(UTF_8);
+    writeText(line + "\n");
+  }
+
+  public void writeText(String text) throws IOException {
+    byte[] data = text.getBytes(UTF_8);
     writeLength(HEADER_BYTES + data.length);
     output.write(data);
   }

@@ -21,5 +21,7 @@ public enum Section {
   CACHES,
 
   /** Likewise. */
-  WORKSPACES
+  WORKSPACES,
+  /** Likewise. */
+  GIT
 }

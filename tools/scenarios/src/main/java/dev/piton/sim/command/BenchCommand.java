@@ -1,5 +1,6 @@
 package dev.piton.sim.command;
 
+import dev.piton.sim.bench.GitRemoteBenchmark;
 import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.JsonOption;
 import dev.piton.cli.framework.Subcommand;
@@ -50,14 +51,14 @@ final class BenchCommand implements Subcommand {
       names = "--scale",
       paramLabel = "X",
       description =
-          "Of the generated repository; 1 is 30,000 files and 10,000 commits (default: 1; 10 for caches and workspaces).")
+          "Of the generated repository; 1 is 30,000 files and 10,000 commits (default: 1; 10 for caches, workspaces and git).")
   @Nullable Double scale;
 
   @Option(
       names = "--backup",
       paramLabel = "DIR",
       description =
-          "For the sections caches and workspaces: a backup of the imported --repository, which replaces the import.")
+          "For the sections caches, workspaces and git: a backup of the imported --repository, which replaces the import.")
   @Nullable Path backup;
 
   @Option(
@@ -71,7 +72,7 @@ final class BenchCommand implements Subcommand {
       paramLabel = "NAME",
       split = ",",
       description =
-          "Among import, checkout, container, cold, queries, watch, lands, large, hot, aged and floors (default: all of these), or caches, workspaces or mounts alone.")
+          "Among import, checkout, container, cold, queries, watch, lands, large, hot, aged and floors (default: all of these), or caches, workspaces, git or mounts alone.")
   @Nullable List<Section> sections;
 
   @Option(
@@ -135,11 +136,11 @@ final class BenchCommand implements Subcommand {
     }
     if (hasLargeRepository() && (isDeployment || Objects.requireNonNull(sections).size() > 1)) {
       throw PitonException.invalidRequest(
-          "the sections caches and workspaces run alone, and without --deployment");
+          "the sections caches, workspaces and git run alone, and without --deployment");
     }
     if (backup != null && (!hasLargeRepository() || repository == null)) {
       throw PitonException.invalidRequest(
-          "--backup needs --sections caches or workspaces, and --repository");
+          "--backup needs --sections caches, workspaces or git, and --repository");
     }
     if (isMountsSection() && (isDeployment || !List.of(Section.MOUNTS).equals(sections))) {
       throw PitonException.invalidRequest(
@@ -180,7 +181,7 @@ final class BenchCommand implements Subcommand {
 
   private boolean hasLargeRepository() {
     return sections != null
-        && (sections.contains(Section.CACHES) || sections.contains(Section.WORKSPACES));
+        && sections.stream().anyMatch(List.of(Section.CACHES, Section.WORKSPACES, Section.GIT)::contains);
   }
 
   private RepositoryShape getShape() {
@@ -224,6 +225,9 @@ final class BenchCommand implements Subcommand {
       }
       if (List.of(Section.WORKSPACES).equals(sections)) {
         return WorkspaceBenchmark.runBenchmark(options, backup, steps);
+      }
+      if (List.of(Section.GIT).equals(sections)) {
+        return GitRemoteBenchmark.runBenchmark(options, backup, steps);
       }
       return hasLargeRepository()
           ? CacheBenchmark.runBenchmark(options, backup, steps)
