@@ -66,10 +66,12 @@ public record GitIndexService(Repository repository) implements GitIndex {
   /** Makes a node answer this service's calls from {@code index}. */
   public static void addHandlers(ServiceRegistry registry, GitIndex index) {
     registry.addHandler(READ_COMMIT, (_, changeset) -> index.readCommit(changeset));
-    registry.addHandler(READ_COMMITS, (_, range) -> limitObjects(index.readCommits(range.last(), range.count())));
+    registry.addHandler(
+        READ_COMMITS, (_, range) -> limitObjects(index.readCommits(range.last(), range.count())));
     registry.addHandler(READ_ID_LISTS, (_, trees) -> index.readIdLists(trees));
     registry.addHandler(
-        FIND_OBJECTS, (_, lookup) -> limitObjects(index.findObjects(lookup.ids(), lookup.confirmsAbsence())));
+        FIND_OBJECTS,
+        (_, lookup) -> limitObjects(index.findObjects(lookup.ids(), lookup.confirmsAbsence())));
   }
 
   /** A cache returns all that it holds, which only a response would copy. */

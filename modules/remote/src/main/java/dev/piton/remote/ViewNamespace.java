@@ -121,8 +121,7 @@ final class ViewNamespace implements Namespace {
 
   private GitId buildTree(TreeId directory, PathSelection paths) {
     List<GitTreeEntry> entries = new ArrayList<>();
-    for (GitTreeEntry entry :
-        objects.loadEntries(directory)) {
+    for (GitTreeEntry entry : objects.loadEntries(directory)) {
       PathSelection child = paths.getRecursiveChild(requireNonNull(entry.source()).name());
       TreeId source = child == null ? null : TreeRef.of(entry).source();
       if (child != null && child.isSelected()) {

@@ -1,25 +1,25 @@
 package dev.piton.remote;
 
-import java.util.concurrent.atomic.LongAccumulator;
-import dev.piton.api.Deadline;
-import dev.piton.api.RequestContext;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static dev.piton.api.FileEdit.deleteFile;
 import static dev.piton.api.FileEdit.writeText;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.piton.api.Deadline;
 import dev.piton.api.FileEdit;
+import dev.piton.api.RequestContext;
 import dev.piton.api.Revision;
 import dev.piton.api.Tip;
 import dev.piton.model.ChangesetId;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.stream.IntStream;
 import org.eclipse.jgit.api.Git;
 import org.junit.jupiter.api.Test;

@@ -1,8 +1,5 @@
 package dev.piton.remote.pack;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.LongPredicate;
-import java.util.LinkedHashMap;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Blobs;
@@ -12,7 +9,6 @@ import dev.piton.api.GitObject;
 import dev.piton.api.Repository;
 import dev.piton.api.RequestContext;
 import dev.piton.model.CorruptDataException;
-import dev.piton.model.Limits;
 import dev.piton.model.PitonException;
 import dev.piton.model.Tree;
 import dev.piton.model.TreeId;
@@ -24,10 +20,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** Loads the Git objects of one request in batches, through the node's caches. Not thread-safe. */
 public final class GitObjects {
@@ -131,7 +130,8 @@ public final class GitObjects {
   public List<GitTreeEntry> loadEntries(TreeId directory) {
     Map<TreeId, Tree> objects = readTrees(List.of(directory));
     RequestContext.getCurrent()
-        .holdMemory(countEntries(requireNonNull(objects.get(directory))) * GitTree.ENTRY_HEAP_BYTES);
+        .holdMemory(
+            countEntries(requireNonNull(objects.get(directory))) * GitTree.ENTRY_HEAP_BYTES);
     return requireNonNull(buildEntries(objects).get(directory));
   }
 

@@ -161,7 +161,9 @@ public final class ObjectSelection {
           batches.loadBatch(
               visits,
               visit ->
-                  visit.base() == null ? List.of(visit.tree()) : List.of(visit.tree(), visit.base()));
+                  visit.base() == null
+                      ? List.of(visit.tree())
+                      : List.of(visit.tree(), visit.base()));
       Map<GitId, GitTree> trees = batch.trees();
       Map<GitId, ObjectFilter> unresolvedBlobs = new HashMap<>();
       for (Visit visit : batch.items()) {

@@ -1,6 +1,7 @@
 package dev.piton.sim.bench;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.piton.config.Role;
 import dev.piton.io.FileOperations;
 import dev.piton.sim.bench.BenchmarkReport.Comparison;
@@ -77,7 +78,8 @@ public final class GitRemoteBenchmark {
         Map.of(
             "GIT_CONFIG_COUNT", "1",
             "GIT_CONFIG_KEY_0", "http.extraHeader",
-            "GIT_CONFIG_VALUE_0", "Authorization: Bearer " + cluster.fixture.getCluster().getToken(),
+            "GIT_CONFIG_VALUE_0",
+                "Authorization: Bearer " + cluster.fixture.getCluster().getToken(),
             "no_proxy", "127.0.0.1"));
     this.client = new Commands(options.workDirectory(), variables);
   }
@@ -94,9 +96,11 @@ public final class GitRemoteBenchmark {
       progress.accept("Filling the store and the cache");
       cluster.startStore(origin, backup);
       // Archives the commits of a backup, and returns once their ids are derived.
-      cluster.createCommands(Role.STORE).runCommand(
-          options.workDirectory(),
-          List.of(options.executable().toString(), "import", origin.directory().toString()));
+      cluster
+          .createCommands(Role.STORE)
+          .runCommand(
+              options.workDirectory(),
+              List.of(options.executable().toString(), "import", origin.directory().toString()));
       String region = cluster.getNode(Role.REGION).name();
       List<URI> upstreams = List.of(cluster.getNode(Role.STORE).tlsUrl());
       fixture.getCluster().updateConfig(region, config -> config.withUpstreams(upstreams));
@@ -159,7 +163,8 @@ public final class GitRemoteBenchmark {
   }
 
   /** Git has checked each object against its id, so equal trees mean equal files. */
-  private void checkFiles(Path directory, CheckoutJob job) throws IOException, InterruptedException {
+  private void checkFiles(Path directory, CheckoutJob job)
+      throws IOException, InterruptedException {
     String[] arguments =
         Stream.concat(Stream.of("rev-parse"), job.paths().stream().map(path -> "main:" + path))
             .toArray(String[]::new);

@@ -66,7 +66,8 @@ final class HttpBackend implements AutoCloseable {
     ProcessBuilder builder =
         origin
             .commands()
-            .createBuilder(origin.directory(), List.of("bash", "-c", "git http-backend; times >&2"));
+            .createBuilder(
+                origin.directory(), List.of("bash", "-c", "git http-backend; times >&2"));
     Map<String, String> variables = builder.environment();
     String[] request = readLine(input).split("[ ?]", -1);
     variables.put("REQUEST_METHOD", request[0]);
@@ -95,7 +96,8 @@ final class HttpBackend implements AutoCloseable {
         .results()
         .skip(2) // The shell's own times.
         .forEach(time ->
-            cpuSeconds.add(60 * Double.parseDouble(time.group(1)) + Double.parseDouble(time.group(2))));
+            cpuSeconds.add(
+                60 * Double.parseDouble(time.group(1)) + Double.parseDouble(time.group(2))));
   }
 
   private static String readLine(InputStream input) throws IOException {

@@ -1,6 +1,5 @@
 package dev.piton.sim.command;
 
-import dev.piton.sim.bench.GitRemoteBenchmark;
 import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.JsonOption;
 import dev.piton.cli.framework.Subcommand;
@@ -11,6 +10,7 @@ import dev.piton.sim.bench.Benchmark;
 import dev.piton.sim.bench.BenchmarkOptions;
 import dev.piton.sim.bench.BenchmarkReport;
 import dev.piton.sim.bench.CacheBenchmark;
+import dev.piton.sim.bench.GitRemoteBenchmark;
 import dev.piton.sim.bench.LandSections;
 import dev.piton.sim.bench.MountBenchmark;
 import dev.piton.sim.bench.Section;
@@ -181,7 +181,8 @@ final class BenchCommand implements Subcommand {
 
   private boolean hasLargeRepository() {
     return sections != null
-        && sections.stream().anyMatch(List.of(Section.CACHES, Section.WORKSPACES, Section.GIT)::contains);
+        && sections.stream()
+            .anyMatch(List.of(Section.CACHES, Section.WORKSPACES, Section.GIT)::contains);
   }
 
   private RepositoryShape getShape() {
