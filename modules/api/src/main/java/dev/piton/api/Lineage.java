@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param predecessor the draft that this one rewrites; null only for {@link Kind#ORIGINAL}
  * @param reverts the changeset that this draft undoes
- * @param hasCollision whether a resolution has decided between two files at one path, so that a
- *     file which the draft modifies may have become another
+ * @param hasCollision whether a merge has put another file at the path of one, without a copy
+ *     source. A file that the draft modifies may then have become another
  */
 public record Lineage(
     Kind kind,

@@ -51,13 +51,9 @@ final class AppliedChange {
     return !conflicts.isEmpty();
   }
 
-  /** Returns whether the sides have different files at one path. */
+  /** Returns whether the result may have another file than {@code onto} at a path of both. */
   boolean hasCollision() {
-    return result.listConflicts().stream()
-        .anyMatch(file ->
-            file.inputs().base() == null
-                && file.inputs().ours() != null
-                && file.inputs().theirs() != null);
+    return tree.hasCollision();
   }
 
   /** Applies {@code edits} to the merge of {@code source}, if they cover every conflict. */

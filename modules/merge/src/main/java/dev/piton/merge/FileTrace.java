@@ -26,7 +26,9 @@ final class FileTrace {
 
   private record RemovedFile(RepositoryPath origin, TreeValue value) {}
 
-  /** The first path of each file that is still traced, by its current path. */
+  
+
+ /** The first path of each file that is still traced, by its current path. */
   private final Map<RepositoryPath, RepositoryPath> origins = new HashMap<>();
 
   /** A file resumes if the next one to be added at its last path has its last value. */
@@ -36,11 +38,16 @@ final class FileTrace {
 
   private final Set<RepositoryPath> doubtfulOrigins = new HashSet<>();
 
+  /** The last file that resumed at each path. */
+  private final Map<RepositoryPath, RemovedFile> resumedFiles = new HashMap<>();
+
+  private final Set<RepositoryPath> ambiguousOrigins = new HashSet<>();
+
   private FileTrace() {}
 
   /** Traces the files at {@code paths} of {@code from}. */
   static FileTrace traceFiles(Set<RepositoryPath> paths, Ancestry from, Ancestry to) {
-    FileTrace trace = new FileTrace();
+ FileTrace trace = new FileTrace();
     paths.forEach(path -> trace.origins.put(path, path));
     Set<RepositoryPath> selectedPaths = new HashSet<>(paths);
     long position = from.findCommonPosition(to);
@@ -61,9 +68,14 @@ final class FileTrace {
     return ends.get(origin);
   }
 
-  /** Returns whether the resolution of a collision wrote the file, and so may have replaced it. */
+  /** Returns whether a changeset with a collision wrote the file, and so may have replaced it. */
   boolean isDoubtful(RepositoryPath origin) {
     return doubtfulOrigins.contains(origin);
+  }
+
+  /** Returns whether the file could as well have resumed as a later, equal addition. */
+  boolean isAmbiguous(RepositoryPath origin) {
+    return ambiguousOrigins.contains(origin);
   }
 
   private Set<RepositoryPath> applyEntry(FileHistory.Entry entry, boolean isBackward) {
@@ -107,9 +119,13 @@ final class FileTrace {
         .additions()
         .forEach((path, value) -> {
           RemovedFile removed = removedFiles.remove(path);
+          RemovedFile resumed = resumedFiles.get(path);
           if (removed != null && FileMerge.isSame(removed.value, value)) {
             arrivals.put(path, removed.origin);
             ends.remove(removed.origin);
+            resumedFiles.put(path, removed);
+          } else if (resumed != null && FileMerge.isSame(resumed.value, value)) {
+            ambiguousOrigins.add(resumed.origin);
           }
         });
     origins.putAll(arrivals);

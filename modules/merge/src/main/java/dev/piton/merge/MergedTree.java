@@ -78,6 +78,22 @@ final class MergedTree {
     return paths;
   }
 
+  /**
+   * Returns whether content that is no merge of our file replaces it, and no copy source says so.
+   */
+  boolean hasCollision() {
+    return files.values().stream()
+        .anyMatch(file -> {
+          FileMerge inputs = file.inputs();
+          TreeValue our = ours.getFile(inputs.path());
+          return our != null
+              && file.value() != null
+              && !FileMerge.isSame(our, file.value())
+              && inputs.copyFrom() == null
+              && (inputs.base() == null || inputs.ours() == null || inputs.theirs() == null);
+        });
+  }
+
   /** Returns the edits that turn our tree into this one. */
   NavigableMap<RepositoryPath, FileEdit> listEdits() {
     NavigableMap<RepositoryPath, FileEdit> edits = new TreeMap<>();

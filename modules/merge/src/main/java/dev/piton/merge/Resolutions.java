@@ -106,21 +106,22 @@ final class Resolutions {
     if (source == null) {
       return named;
     }
-    if (named == null) {
-      return source.inputs().copyFrom();
+    TrackedFile theirFile = filesByTheirPath.get(requireNonNullElse(named, path));
+    List<@Nullable RepositoryPath> candidates = new ArrayList<>();
+    candidates.add(source.inputs().copyFrom());
+    if (theirFile != null && theirFile.ours != null) {
+      candidates.add(theirFile.ours.path());
     }
-    TrackedFile theirFile = filesByTheirPath.get(named);
-    return Stream.of(
-            theirFile == null || theirFile.ours == null ? null : theirFile.ours.path(),
-            source.inputs().copyFrom(),
-            named)
-        .filter(each -> each != null && ours.getFile(each) != null)
-        // Two files have that path, so the content decides.
+    if (theirFile == null || source.inputs().ours() != null) {
+      candidates.add(named);
+    }
+    // If two files have that path, the content decides.
+    return candidates.stream()
+        .filter(each -> each != null && !each.equals(path) && ours.getFile(each) != null)
         .filter(each ->
             source.conflict() != ConflictReason.ADD_ADD
                 || FileLocator.isSimilar(content, ours.getFile(each), resolved.value()))
         .findFirst()
-        .filter(each -> !each.equals(path))
         .orElse(null);
   }
 

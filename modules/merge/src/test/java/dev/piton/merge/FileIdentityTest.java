@@ -231,6 +231,29 @@ class FileIdentityTest extends MergeTestBase {
   }
 
   @Test
+  void editOfALowerDraftsFileSkipsAnEqualOneThatMainHadAtItsPath() {
+    ChangesetId lower = createDraft(base, writeText("new", SUFFIX));
+    ChangesetId upper = createDraft(lower, writeText("new", SUFFIX + "upper\n"));
+    landFiles(writeText("new", SUFFIX));
+    landFiles(deleteFile("new"), copyFile("new", "moved", SUFFIX));
+
+    assertThat(readFiles(rebaseDraft(upper)))
+        .containsEntry("moved", SUFFIX)
+        .containsEntry("new", SUFFIX + "upper\n");
+  }
+
+  @Test
+  void renameSurvivesARebaseThatLosesTheCopySourceOfItsReplacement() {
+    String other = createLines("other", 30);
+    ChangesetId parent = landFiles(writeText("template", other));
+    ChangesetId lower = createDraft(parent, copyFile("current", "v1", FIRST), copyFile("template", "current", other));
+    ChangesetId upper = createDraft(lower, deleteFile("v1"), copyFile("v1", "v2", FIRST));
+    landFiles(deleteFile("template"));
+
+    assertThat(readFiles(rebaseDraft(upper))).isEqualTo(Map.of("v2", FIRST, "current", other, "next", SECOND));
+  }
+
+  @Test
   void reportsEveryRecordedRenameOfALargeDeletion() {
     ChangesetId parent = landFiles(createEdits(1500, index -> writeText("old/" + index, index)));
     FileEdit[] deletions = createEdits(1500, index -> deleteFile("old/" + index));
