@@ -82,8 +82,8 @@ record FileLocator(Ancestry base, Ancestry onto, MergeContent content) {
   }
 
   /**
-   * Returns false if the trace is uncertain, or the trees contradict it. They show no rename that replaced an equal
-   * file, or was undone without a record.
+   * Returns false if the trace is uncertain, or the trees contradict it. They show no rename that
+   * replaced an equal file, or was undone without a record.
    */
   private boolean isConfirmed(
       RepositoryPath source,
@@ -92,7 +92,8 @@ record FileLocator(Ancestry base, Ancestry onto, MergeContent content) {
       PathValues baseTree,
       PathValues ours) {
     TreeValue file = ours.getFile(target);
-    return !trace.isAmbiguous(source) && (target.equals(source) || !FileMerge.isSame(baseTree.getFile(target), file))
+    return !trace.isAmbiguous(source)
+        && (target.equals(source) || !FileMerge.isSame(baseTree.getFile(target), file))
         && (!trace.isDoubtful(source) || isSimilar(content, baseTree.getFile(source), file));
   }
 
@@ -122,7 +123,8 @@ record FileLocator(Ancestry base, Ancestry onto, MergeContent content) {
       locations
           .paths()
           .forEach((source, target) -> {
-            if (!source.equals(origins.get(target)) && !inverse.isDoubtful(target)
+            if (!source.equals(origins.get(target))
+                && !inverse.isDoubtful(target)
                 && !maySucceed(source, trace.findEnd(source), inverse.findEnd(target))) {
               otherFiles.add(target);
             }

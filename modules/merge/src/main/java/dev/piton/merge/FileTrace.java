@@ -26,9 +26,7 @@ final class FileTrace {
 
   private record RemovedFile(RepositoryPath origin, TreeValue value) {}
 
-  
-
- /** The first path of each file that is still traced, by its current path. */
+  /** The first path of each file that is still traced, by its current path. */
   private final Map<RepositoryPath, RepositoryPath> origins = new HashMap<>();
 
   /** A file resumes if the next one to be added at its last path has its last value. */
@@ -47,7 +45,7 @@ final class FileTrace {
 
   /** Traces the files at {@code paths} of {@code from}. */
   static FileTrace traceFiles(Set<RepositoryPath> paths, Ancestry from, Ancestry to) {
- FileTrace trace = new FileTrace();
+    FileTrace trace = new FileTrace();
     paths.forEach(path -> trace.origins.put(path, path));
     Set<RepositoryPath> selectedPaths = new HashSet<>(paths);
     long position = from.findCommonPosition(to);

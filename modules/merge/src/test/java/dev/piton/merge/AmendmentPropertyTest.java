@@ -51,7 +51,7 @@ class AmendmentPropertyTest {
    * In these cases a new file replaces one that main deleted too, and both versions swap two files.
    */
   @ParameterizedTest
-  @ValueSource(ints = { 61493, 141268})
+  @ValueSource(ints = {61493, 141268})
   void rareCaseMergesWithoutAConflict(int seed) {
     assertThat(new Scenario(seed).checkRebase()).isFalse();
   }

@@ -246,11 +246,14 @@ class FileIdentityTest extends MergeTestBase {
   void renameSurvivesARebaseThatLosesTheCopySourceOfItsReplacement() {
     String other = createLines("other", 30);
     ChangesetId parent = landFiles(writeText("template", other));
-    ChangesetId lower = createDraft(parent, copyFile("current", "v1", FIRST), copyFile("template", "current", other));
+    ChangesetId lower =
+        createDraft(
+            parent, copyFile("current", "v1", FIRST), copyFile("template", "current", other));
     ChangesetId upper = createDraft(lower, deleteFile("v1"), copyFile("v1", "v2", FIRST));
     landFiles(deleteFile("template"));
 
-    assertThat(readFiles(rebaseDraft(upper))).isEqualTo(Map.of("v2", FIRST, "current", other, "next", SECOND));
+    assertThat(readFiles(rebaseDraft(upper)))
+        .isEqualTo(Map.of("v2", FIRST, "current", other, "next", SECOND));
   }
 
   @Test

@@ -72,8 +72,8 @@ class StackRebasePropertyTest {
   @ParameterizedTest
   @ValueSource(
       ints = {
-        26882, 31500, 35828, 36006, 37152, 39848, 51808, 57882, 59317, 69194, 69300, 71381, 75177, 81099, 88838,
-        91014, 103277, 105250, 126712, 132569, 133344, 158567
+        26882, 31500, 35828, 36006, 37152, 39848, 51808, 57882, 59317, 69194, 69300, 71381, 75177,
+        81099, 88838, 91014, 103277, 105250, 126712, 132569, 133344, 158567
       })
   void rareCollisionIsResolved(int seed) {
     boolean hasConflict = new Scenario(seed, Workload.FILES).checkRebase();

@@ -183,7 +183,19 @@ final class ReadOnlyReplica implements ReadOnlyRepository, FeedSource {
 
   @Override
   public Blame readBlame(ChangesetId changeset, RepositoryPath path) {
-    return blameService.readBlame(changeset, path);
+    Blame blame = blameService.readBlame(changeset, path);
+    return new Blame(blame.lastChange(), blame.ranges().mapOrigins(this::addProposer));
+  }
+
+  /** A land by a release before 0.7.0 records none. The index lists its draft, for good. */
+  private Blame.Origin addProposer(Blame.Origin origin) {
+    ChangesetId draft =
+        origin.proposer() == null
+            ? readChangeset(origin.point().changeset()).description().draft()
+            : null;
+    return draft == null
+        ? origin
+        : origin.withProposer(storage.getDrafts().readProposer(draft, storage.getObjects()));
   }
 
   @Override

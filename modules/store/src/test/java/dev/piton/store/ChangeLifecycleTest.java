@@ -22,10 +22,15 @@ import dev.piton.api.Revision;
 import dev.piton.api.Scope;
 import dev.piton.api.SettledLandException;
 import dev.piton.merge.DraftRewriter;
+import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
+import dev.piton.model.Description;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
+import dev.piton.model.StoredObject;
+import dev.piton.model.Text;
+import dev.piton.store.entry.AdvanceCommand;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -221,6 +226,33 @@ class ChangeLifecycleTest extends ClusterTestBase {
     assertThatThrownBy(rebase::join).hasMessageContaining("has other content");
     assertThatThrownBy(publication::get).hasMessageContaining("another open draft");
     assertThat(listOpenIds()).containsExactly(resolution.replacements().getFirst().draft(), upper);
+  }
+
+  @Test
+  void blameNamesTheProposerOfALandByAnEarlierRelease() {
+    ChangesetId id =
+        store.createDraft(ADMIN, createChange(GENESIS, writeText("f", "1")).withLineage(null));
+    Changeset draft = store.readChangeset(id);
+    Description source = draft.description();
+    Description description =
+        new Description(
+            source.author(),
+            "queue",
+            source.time(),
+            source.message(),
+            null,
+            id,
+            Text.empty(),
+            Map.of());
+    StoredObject landed =
+        new Changeset(GENESIS, 1L, draft.root(), description, draft.files()).toObject();
+    AdvanceCommand.Land land =
+        new AdvanceCommand.Land(id.digest(), id.digest(), List.of(landed), List.of(), List.of());
+    cluster.proposeEntry(new AdvanceCommand(GENESIS, 0, List.of(land), true, true).encode()).join();
+
+    assertThat(store.readBlame(store.readMain().changeset(), RepositoryPath.of("f")).ranges())
+        .extracting(range -> range.origin().proposer())
+        .containsExactly(ADMIN.subject());
   }
 
   @Test

@@ -20,7 +20,6 @@ import dev.piton.model.TreeValue;
 import dev.piton.query.blame.BlameRecords.State;
 import dev.piton.query.blame.FileHistory.Write;
 import dev.piton.query.read.Interruptions;
-import dev.piton.query.read.Proposers;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -127,12 +126,10 @@ public final class BlameService {
   private @Nullable Blame readLandedBlame(Write write) {
     State state = loadState(write);
     return state.isText()
-        ? Proposers.completeBlame(
-            repository,
-            BlameDerivation.toBlame(
-                new Blame.HistoryPoint(write.changeset(), write.sequence()),
-                state.attribution(),
-                this::readLandedOrigin))
+        ? BlameDerivation.toBlame(
+            new Blame.HistoryPoint(write.changeset(), write.sequence()),
+            state.attribution(),
+            this::readLandedOrigin)
         : null;
   }
 
