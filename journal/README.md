@@ -121,6 +121,7 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 - [History queries on a cold cache](history-queries.md)
 - [Rebase and revert](three-way-merge.md)
 - [A draft records its lineage](recorded-lineage.md)
+- [Merging from recorded facts](merge-redesign.md)
 - [Git import](git-import.md)
 - [One merge, with resolutions](one-merge.md)
 - [A search that can stop inside a line](grep-engine.md)

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param predecessor the draft that this one rewrites; null only for {@link Kind#ORIGINAL}
  * @param reverts the changeset that this draft undoes
- * @param hasCollision whether a merge has put another file at the path of one, without a copy
+ * @param hasCollision whether a rewrite has put another file at the path of one, without a copy
  *     source. A file that the draft modifies may then have become another
  */
 public record Lineage(
@@ -93,13 +93,14 @@ public record Lineage(
   }
 
   /** Returns the extensions of the changeset as which {@code drafts} land: one, or a squash. */
-  public static Map<String, String> createLandExtensions(String proposer, List<Changeset> drafts) {
+  public static Map<String, String> createLandExtensions(
+      String proposer, List<Changeset> drafts, boolean hasCollision) {
     boolean isSquash = drafts.size() > 1;
     Map<String, String> extensions =
         createExtensions(
             proposer,
             isSquash ? null : findReverted(drafts.getFirst()),
-            drafts.stream().anyMatch(Lineage::hasCollision));
+            hasCollision || drafts.stream().anyMatch(Lineage::hasCollision));
     if (isSquash) {
       extensions.put(SQUASHED_KEY, "true");
     }

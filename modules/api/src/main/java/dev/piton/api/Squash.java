@@ -64,6 +64,15 @@ public final class Squash {
     return origins.getOrDefault(path, Optional.of(path));
   }
 
+  /** Returns whether a new file has replaced one of the base, which no copy source can record. */
+  public boolean hasCollision() {
+    return edits.values().stream()
+        .anyMatch(edit ->
+            edit instanceof FileEdit.Write
+                && isFile(baseValues.apply(edit.path()))
+                && findOrigin(edit.path()).map(baseValues).isEmpty());
+  }
+
   /** Omits each file that one draft added and a later one deleted. */
   public List<FileEdit> listEdits() {
     List<FileEdit> result = new ArrayList<>();

@@ -46,6 +46,11 @@ record FileLocator(Ancestry base, Ancestry onto, MergeContent content) {
         if (target != null || requireNonNull(trace.findEnd(source)).isSplit()) {
           locations.unknownPaths().add(source);
         }
+      } else if (trace.isContested(source)) {
+        // Both the file at its path and its copy resemble it.
+        locations.paths().remove(source);
+        locations.unknownPaths().add(source);
+        continue;
       }
       if (ours.getFile(source) != null && !source.equals(locations.paths().get(source))) {
         reusedPaths.add(source);

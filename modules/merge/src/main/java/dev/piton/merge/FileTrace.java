@@ -2,12 +2,12 @@ package dev.piton.merge;
 
 import dev.piton.api.Lineage;
 import dev.piton.model.RepositoryPath;
+import dev.piton.model.TreeDiff.Difference;
 import dev.piton.model.TreeValue;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +39,7 @@ final class FileTrace {
   /** The last file that resumed at each path. */
   private final Map<RepositoryPath, RemovedFile> resumedFiles = new HashMap<>();
 
+  private final Set<RepositoryPath> contestedOrigins = new HashSet<>();
   private final Set<RepositoryPath> ambiguousOrigins = new HashSet<>();
 
   private FileTrace() {}
@@ -71,6 +72,11 @@ final class FileTrace {
     return doubtfulOrigins.contains(origin);
   }
 
+  /** Returns whether that changeset also copied the file, which may then have been a rename. */
+  boolean isContested(RepositoryPath origin) {
+    return contestedOrigins.contains(origin);
+  }
+
   /** Returns whether the file could as well have resumed as a later, equal addition. */
   boolean isAmbiguous(RepositoryPath origin) {
     return ambiguousOrigins.contains(origin);
@@ -78,9 +84,17 @@ final class FileTrace {
 
   private Set<RepositoryPath> applyEntry(FileHistory.Entry entry, boolean isBackward) {
     if (Lineage.hasCollision(entry.step().changeset())) {
-      entry.changes().stream()
-          .flatMap(change -> Stream.ofNullable(origins.get(change.path())))
-          .forEach(doubtfulOrigins::add);
+      Set<RepositoryPath> copiedPaths = new HashSet<>(entry.records().copySources().values());
+      copiedPaths.removeAll(entry.records().renames().keySet());
+      for (Difference change : entry.changes()) {
+        RepositoryPath origin = origins.get(change.path());
+        if (origin != null) {
+          doubtfulOrigins.add(origin);
+          if (copiedPaths.contains(change.path())) {
+            contestedOrigins.add(origin);
+          }
+        }
+      }
     }
     PathMapping mapping = PathMapping.of(entry.changes(), entry.records());
     return applyMapping(isBackward ? mapping.invertMapping() : mapping);

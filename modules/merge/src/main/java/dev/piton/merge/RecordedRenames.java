@@ -56,13 +56,14 @@ record RecordedRenames(
   /** Returns the records that concern {@code files}, which are some of {@code changeset}. */
   static RecordedRenames readRecords(
       Repository repository, Changeset changeset, List<FileChange> files) {
-    boolean isRevert = Lineage.findReverted(changeset) != null;
+    boolean mayVacateWrites =
+        Lineage.findReverted(changeset) != null || Lineage.hasCollision(changeset);
     Set<RepositoryPath> sources = new HashSet<>();
     for (FileChange file : files) {
       if (file.copySource() != null) {
         sources.add(file.copySource().path());
       }
-      if (isRevert || file.isDeletion() || file.copySource() != null) {
+      if (mayVacateWrites || file.isDeletion() || file.copySource() != null) {
         sources.add(file.path());
       }
     }

@@ -256,6 +256,23 @@ class FileIdentityTest extends MergeTestBase {
         .isEqualTo(Map.of("v2", FIRST, "current", other, "next", SECOND));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void editDoesNotReachANewFileThatASquashPutAtThePathOfARenamedOne(boolean isSimilar) {
+    ChangesetId draft = createDraft(base, writeText("current", EDITED_FIRST));
+    ChangesetId lower = createDraft(base, deleteFile("current"), copyFile("current", "v1", FIRST));
+    ChangesetId upper = createDraft(lower, writeText("current", isSimilar ? TEXT : SUFFIX));
+    repository.land(ADMIN, new LandRequest.OfDraft("key", upper, List.of(), List.of(), "Both"));
+
+    if (isSimilar) {
+      assertThat(listConflicts(draft)).containsExactly("current add_add");
+    } else {
+      assertThat(readFiles(rebaseDraft(draft)))
+          .containsEntry("v1", EDITED_FIRST)
+          .containsEntry("current", SUFFIX);
+    }
+  }
+
   @Test
   void reportsEveryRecordedRenameOfALargeDeletion() {
     ChangesetId parent = landFiles(createEdits(1500, index -> writeText("old/" + index, index)));

@@ -454,7 +454,11 @@ public class InMemoryRepository implements Repository, FeedSource {
     while (!Objects.equals(stack.getFirst().parent(), draft.parent())) {
       stack.addFirst(getChangeset(requireNonNull(stack.getFirst().parent())));
     }
-    return Lineage.createLandExtensions(readProposer(id), stack);
+    TreeSource trees = this::getTree;
+    TreeId root = getChangeset(requireNonNull(draft.parent())).root();
+    Squash squash = new Squash(path -> trees.findValue(root, path));
+    stack.forEach(each -> squash.addDraft(each, this::readObject));
+    return Lineage.createLandExtensions(readProposer(id), stack, squash.hasCollision());
   }
 
   private String readProposer(ChangesetId draft) {

@@ -164,7 +164,7 @@ final class LandPreparer {
                       header.id(),
                       Text.empty(),
                       Lineage.createLandExtensions(
-                          drafts.readProposer(header.id(), objects), List.of(draft))),
+                          drafts.readProposer(header.id(), objects), List.of(draft), false)),
                   rewriteCopySources(draft.files(), stack.base().id(), lowerPaths, staging)));
           draft
               .files()
@@ -186,7 +186,8 @@ final class LandPreparer {
     Map<String, String> extensions =
         Lineage.createLandExtensions(
             drafts.readProposer(topId, objects),
-            stack.drafts().stream().map(each -> each.changeset()).toList());
+            stack.drafts().stream().map(each -> each.changeset()).toList(),
+            squash.hasCollision());
     return new ImportedCommit(
         new Description(
             author,

@@ -67,6 +67,10 @@ public final class Amendments {
     Description old = draft.description();
     List<FileEdit> localEdits =
         ChangeBuilder.buildEdits(workspace, status, request.caller(), status.scan().changes());
+    PathValues parent = readParentValues(repository, draft, localEdits);
+    Squash squash =
+        new Squash(parent::getFile).addDraft(draft, repository::readObject).addEdits(localEdits);
+    Lineage lineage = Lineage.ofRewrite(repository, Lineage.Kind.AMENDMENT, base.changeset());
     List<RepositoryPath> requiredPaths = new ArrayList<>(request.requireUnchanged());
     requiredPaths.addAll(Text.parsePaths(Blobs.readText(repository, old.requireUnchanged())));
     Change change =
@@ -74,9 +78,9 @@ public final class Amendments {
             requireNonNull(draft.parent()),
             keepsAuthor ? old.author() : request.author(),
             requireNonNullElse(request.message(), Blobs.readText(repository, old.message())),
-            combineEdits(repository, draft, localEdits),
+            listChangedEdits(squash, parent),
             requiredPaths,
-            Lineage.ofRewrite(repository, Lineage.Kind.AMENDMENT, base.changeset()));
+            squash.hasCollision() ? lineage.withCollision() : lineage);
     ChangesetId amended = publishAmendment(repository, request.caller(), base.changeset(), change);
     PathSelection selection = PathSelection.of(request.paths());
     workspace.moveBase(
@@ -85,7 +89,7 @@ public final class Amendments {
     return amended;
   }
 
-  private static List<FileEdit> combineEdits(
+  private static PathValues readParentValues(
       Repository repository, Changeset draft, List<FileEdit> localEdits) {
     PathValues parent =
         new PathValues(repository, repository.readChangeset(requireNonNull(draft.parent())).root());
@@ -96,14 +100,19 @@ public final class Amendments {
         .forEachRemaining(file -> paths.add(file.path()));
     localEdits.forEach(edit -> paths.add(edit.path()));
     parent.loadPaths(paths);
-    // A listed file counts under the conflict rule, so one that the amendment restores is omitted.
+    return parent;
+  }
+
+  /**
+   * A listed file counts under the conflict rule, so one that the amendment restores is omitted.
+   */
+  private static List<FileEdit> listChangedEdits(Squash squash, PathValues parent) {
     List<FileEdit> edits =
-        new Squash(parent::getFile)
-            .addDraft(draft, repository::readObject).addEdits(localEdits).listEdits().stream()
-                .filter(edit ->
-                    !EarlierLands.normalizeEdit(edit)
-                        .equals(FileEdit.of(edit.path(), parent.getFile(edit.path()), null)))
-                .toList();
+        squash.listEdits().stream()
+            .filter(edit ->
+                !EarlierLands.normalizeEdit(edit)
+                    .equals(FileEdit.of(edit.path(), parent.getFile(edit.path()), null)))
+            .toList();
     if (edits.isEmpty()) {
       throw new WorkspaceException(
           "the amended draft would change nothing; to withdraw the draft, run piton abandon");
