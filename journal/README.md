@@ -465,6 +465,7 @@ One file for each bug: who found it, its cause, the fix, what that cost, and its
 - [O15. A killed `cluster up` leaves a node that `cluster down` does not stop](bug-o15-orphaned-node.md)
 - [O16. A revoked token keeps working after one failed read of the key file](bug-o16-failed-key-reload.md)
 - [Only a command begins a history](first-start.md)
+- [O29, misread configuration values, and arguments that Git users type](bug-o29-and-misread-input.md)
 - [O28. An expired node certificate keeps reading](bug-o28-expired-certificate.md)
 - [O17. A watch that resumes across a restore skips events](bug-o17-watch-across-restore.md)
 - [O18. An old `authority/` deploys a revoked key again](bug-o18-old-authority.md)

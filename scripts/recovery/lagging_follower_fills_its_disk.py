@@ -15,10 +15,8 @@ With --control the follower keeps running, and the same data fits the same disk.
 
 import signal
 import sys
-from pathlib import Path
 
 sys.dont_write_bytecode = True
-sys.path.append(str(Path(__file__).resolve().parents[2] / "known-bugs/stores"))
 
 from small_disk import enter_mount_namespace, has_changeset, land_random_content, measure_free_mib, start_stores_with_small_disk
 from store_cluster import CheckFailure, SetupError, StoreCluster, poll_condition, run_script, wait_until

@@ -93,7 +93,7 @@ record TopologyFile(
         "capacity");
     String name = table.getValue("name", Values::parseName);
     Role role = table.getValue("role", Role::parse);
-    String address = table.getValue("address", HostPort::parseHost);
+    String address = table.getValue("address", HostPort::parseDestinationHost);
     String bindHost = table.findValue("bind", HostPort::parseHost).orElse(address);
     if (role != Role.STORE && table.hasKey("raft_port")) {
       throw table.createError("raft_port", "only a store runs Raft");

@@ -198,7 +198,10 @@ class DeploymentTest {
           b.example.com | a.example.com | port 7441 on a.example.com is already used by region-0
           "host", region = 1 | "host", region = 2 | host-0 needs a node with role "region" in region 2
           "store", | "host", | expected 1 to 9 stores, found 0
-          heap = "2 GiB" | heap = 2 | nodes[0].heap = 2: expected at least 64 MiB
+          heap = "2 GiB" | heap = 2 | nodes[0].heap = 2: expected a unit
+          "2 GiB" | "0.05 GiB" | expected at least 64 MiB
+          b.example.com | 0.0.0.0 | address = "0.0.0.0": expected the address of one machine
+          b.example.com | b.example.com:7441 | without a scheme or a port
           heap = "2 GiB" | data_directory = "/a\\nUser=root" | nodes[0].data_directory
           """)
   void rejectsBadTopologyBeforeWriting(String target, String replacement, String expected) {

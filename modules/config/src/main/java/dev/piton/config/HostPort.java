@@ -9,7 +9,12 @@ import java.util.regex.Pattern;
 
 /** An unresolved TCP address. An IPv6 {@code host} has no brackets. */
 public record HostPort(String host, int port) {
-  private static final Pattern HOST_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9.-]{0,252}");
+  private static final String LABEL = "[a-z0-9](?:[a-z0-9-]{0,61}[a-z0-9])?";
+
+  /** The last label is not a number, so a mistyped IPv4 address is no name. */
+  private static final Pattern HOST_NAME =
+      Pattern.compile("(?=.{1,253}$)(?:" + LABEL + "\\.)*(?![0-9]+\\.?$)" + LABEL + "\\.?");
+
   private static final Pattern ADDRESS = Pattern.compile("(?:\\[(.+)]|([^:]+)):([0-9]{1,5})");
 
   public HostPort {
@@ -29,12 +34,38 @@ public record HostPort(String host, int port) {
     return new HostPort(host, Integer.parseInt(matcher.group(3)));
   }
 
-  /** Validates a DNS name or IP literal and returns it in lower case. */
-  public static String parseHost(String host) {
-    if (!HOST_NAME.matcher(host).matches() && !isIpLiteral(host)) {
-      throw new IllegalArgumentException("expected a DNS name or an IP address");
+  /** As {@link #parse}, for an address that another node connects to. */
+  public static HostPort parseDestination(String text) {
+    HostPort address = parse(text);
+    var _ = parseDestinationHost(address.host());
+    return address;
+  }
+
+  /** Validates a DNS name or IP literal, and returns it in lower case and without brackets. */
+  public static String parseHost(String text) {
+    String host = text.toLowerCase(Locale.ROOT).replaceFirst("^\\[(.*)]$", "$1");
+    // The JDK would read 10.1.7 as 10.1.0.7, and other programs 010.0.0.1 as octal.
+    boolean isAddress =
+        isIpLiteral(host)
+            && (host.contains(":") || InetAddress.ofLiteral(host).getHostAddress().equals(host));
+    if (!isAddress && !HOST_NAME.matcher(host).matches()) {
+      throw new IllegalArgumentException(
+          "expected a DNS name or a full IP address, without a scheme or a port");
     }
-    return host.toLowerCase(Locale.ROOT);
+    return host;
+  }
+
+  /** As {@link #parseHost}, for a host that another node connects to. */
+  public static String parseDestinationHost(String text) {
+    String host = parseHost(text);
+    if (isIpLiteral(host)
+        && (InetAddress.ofLiteral(host).isAnyLocalAddress()
+            || InetAddress.ofLiteral(host).isMulticastAddress())) {
+      throw new IllegalArgumentException(
+          "expected the address of one machine, to which others connect; only `bind` of a topology"
+              + " and `listen` of a node take a wildcard");
+    }
+    return host;
   }
 
   public static boolean isIpLiteral(String host) {

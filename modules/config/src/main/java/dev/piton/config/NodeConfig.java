@@ -46,7 +46,7 @@ public record NodeConfig(
    * @param tokenKeys JSON Web Key Set: the public keys that verify tokens
    */
   public record KeyFiles(Path keyStore, Path caCertificate, Path tokenKeys) {
-    /** Has a file for each epoch in which a store had a log. It outlasts the data directory. */
+    /** Has a file for each epoch in which a store had a history. It outlasts the data directory. */
     public Path getStartedEpochsDirectory() {
       return keyStore.resolveSibling("started-epochs");
     }

@@ -128,7 +128,7 @@ public final class NodeConfigFile {
       StorePeer store =
           new StorePeer(
               entry.getValue("name", Values::parseName),
-              entry.getValue("raft_address", HostPort::parse),
+              entry.getValue("raft_address", HostPort::parseDestination),
               entry.getValue("url", Values::parseNodeUrl),
               entry.findValue("region", Values::parseRegion).orElse(nodeRegion));
       if (!names.add(store.name())) {

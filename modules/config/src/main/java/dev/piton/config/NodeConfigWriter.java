@@ -51,9 +51,9 @@ public final class NodeConfigWriter {
     appendEntry("ca_certificate", config.keys().caCertificate());
     appendEntry("token_keys", config.keys().tokenKeys());
     text.append("\n[capacity]\n");
-    appendEntry("cache_memory", config.capacity().cacheMemoryBytes());
-    appendEntry("cache_disk", config.capacity().cacheDiskBytes());
-    appendEntry("disk_reserve", config.capacity().diskReserveBytes());
+    appendEntry("cache_memory", Values.formatSize(config.capacity().cacheMemoryBytes()));
+    appendEntry("cache_disk", Values.formatSize(config.capacity().cacheDiskBytes()));
+    appendEntry("disk_reserve", Values.formatSize(config.capacity().diskReserveBytes()));
     if (config.role() == Role.STORE) {
       appendRaft(config.getRaft(), config.region());
     }

@@ -92,6 +92,11 @@ public final class TomlTable {
     if (text.isEmpty()) {
       throw new IllegalArgumentException("expected a path");
     }
+    // Each would silently become a directory of that name beside the file.
+    if (text.startsWith("~") || text.startsWith("$") || text.contains("://")) {
+      throw new IllegalArgumentException(
+          "expected a plain path; ~ and variables are not expanded, and it is no URL");
+    }
     return file.toAbsolutePath().resolveSibling(text).normalize();
   }
 
@@ -138,7 +143,7 @@ public final class TomlTable {
 
   private <T> T parseScalar(String key, JsonNode value, Function<String, T> parser) {
     if (!value.isString() && !value.isIntegralNumber()) {
-      throw createError(key, value, "expected a string or an integer");
+      throw createError(key, value, "expected an integer, or a string in quotes");
     }
     try {
       return parser.apply(value.asString());

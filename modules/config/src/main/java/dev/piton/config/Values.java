@@ -1,5 +1,6 @@
 package dev.piton.config;
 
+import java.math.BigDecimal;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.charset.StandardCharsets;
@@ -9,6 +10,7 @@ import java.util.HexFormat;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Parsers of configuration values. Each throws IllegalArgumentException with the expected form. */
 public final class Values {
@@ -18,7 +20,11 @@ public final class Values {
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
   private static final Pattern EPOCH = Pattern.compile("[0-9a-f]{16,64}");
   private static final Pattern SIZE =
-      Pattern.compile("([0-9]{1,18}) ?(?:([kmgt])(i)?b|b)?", Pattern.CASE_INSENSITIVE);
+      Pattern.compile(
+          "([0-9]{1,18}(?:\\.[0-9]{1,18})?)\\h*(b|([kmgt])(b|ib?))?", Pattern.CASE_INSENSITIVE);
+
+  /** A smaller number without a unit was meant as megabytes or gigabytes. */
+  private static final long MIN_SIZE_WITHOUT_UNIT = 1_000_000;
 
   private Values() {}
 
@@ -57,21 +63,39 @@ public final class Values {
     return parseInteger(text, 0, 9999);
   }
 
-  /** Parses a byte count with an optional unit: kB to TB are decimal, KiB to TiB binary. */
+  /** Parses a byte count, or a number with a unit: kB to TB are decimal, KiB to TiB binary. */
   public static long parseSize(String text) {
-    Matcher matcher = SIZE.matcher(text);
+    Matcher matcher = SIZE.matcher(text.strip());
     if (!matcher.matches()) {
       throw new IllegalArgumentException(
-          "expected a size such as 1048576, \"512 MiB\" or \"2 GB\"");
+          "expected a size such as \"512 MiB\", \"1.5 GiB\" or \"2 GB\"");
     }
-    String prefix = matcher.group(2);
-    int exponent = prefix == null ? 0 : "kmgt".indexOf(prefix.toLowerCase(Locale.ROOT)) + 1;
-    long unitBytes = Math.powExact(matcher.group(3) == null ? 1000L : 1024L, exponent);
-    long unitCount = Long.parseLong(matcher.group(1));
-    if (unitCount > Long.MAX_VALUE / unitBytes) {
+    BigDecimal number = new BigDecimal(matcher.group(1));
+    String prefix = matcher.group(3);
+    BigDecimal sizeBytes =
+        prefix == null
+            ? number
+            : BigDecimal.valueOf(matcher.group(4).equalsIgnoreCase("b") ? 1000 : 1024)
+                .pow("kmgt".indexOf(prefix.toLowerCase(Locale.ROOT)) + 1)
+                .multiply(number);
+    if (sizeBytes.compareTo(BigDecimal.valueOf(Long.MAX_VALUE)) > 0) {
       throw new IllegalArgumentException("the size exceeds " + Long.MAX_VALUE + " bytes");
     }
-    return unitCount * unitBytes;
+    if ((prefix == null && number.scale() > 0)
+        || (matcher.group(2) == null && needsUnit(sizeBytes.longValue()))) {
+      throw new IllegalArgumentException(
+          "expected a unit, as in \"%1$s MiB\" or \"%1$s GiB\"".formatted(matcher.group(1)));
+    }
+    return sizeBytes.longValue();
+  }
+
+  /** Returns a value that {@link #parseSize} reads as {@code sizeBytes}. */
+  static @Nullable Object formatSize(@Nullable Long sizeBytes) {
+    return sizeBytes != null && needsUnit(sizeBytes) ? sizeBytes + " B" : sizeBytes;
+  }
+
+  private static boolean needsUnit(long sizeBytes) {
+    return sizeBytes > 0 && sizeBytes < MIN_SIZE_WITHOUT_UNIT;
   }
 
   /** Parses the URL of another node. Nodes authenticate each other by TLS, so it must be https. */
@@ -83,10 +107,12 @@ public final class Values {
           || url.getHost() == null
           || url.getRawUserInfo() != null
           || url.getRawQuery() != null
+          || url.getRawFragment() != null
           || !url.getRawPath().matches("/?")) {
         throw new IllegalArgumentException(expected);
       }
-      return HostPort.parse(url.getHost() + ":" + (url.getPort() < 0 ? 443 : url.getPort()))
+      return HostPort.parseDestination(
+              url.getHost() + ":" + (url.getPort() < 0 ? 443 : url.getPort()))
           .toUrl("https");
     } catch (URISyntaxException e) {
       throw new IllegalArgumentException(expected, e);

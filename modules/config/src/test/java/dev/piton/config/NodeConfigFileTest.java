@@ -55,9 +55,18 @@ class NodeConfigFileTest {
     assertThat(config.getDiskReserveBytes()).isBetween(1L, 2L << 30);
   }
 
-  @Test
-  void readsWhatItWrites() throws IOException {
-    NodeConfig config = readText(STORE);
+  @ParameterizedTest
+  @CsvSource({
+    "0, 0",
+    "1048576, 1048576",
+    "20 B, 20",
+    "1.5 GiB, 1610612736",
+    "0.5gb, 500000000",
+    "' 20  Gi ', 21474836480"
+  })
+  void readsWhatItWrites(String size, long expectedBytes) throws IOException {
+    NodeConfig config = readText(STORE.replace("3gb", size));
+    assertThat(config.getCacheDiskBytes()).isEqualTo(expectedBytes);
     NodeConfigWriter.write(config, directory.resolve("copy.toml"));
     assertThat(NodeConfigFile.read(directory.resolve("copy.toml"))).isEqualTo(config);
   }
@@ -80,6 +89,20 @@ class NodeConfigFileTest {
           "3gb" | -1 | capacity.cache_disk = -1: expected a size
           "3gb" | "99999999999 TiB" | the size exceeds
           "3gb" | 1.5 | capacity.cache_disk = 1.5: expected
+          "3gb" | 20 | capacity.cache_disk = 20: expected a unit, as in "20 MiB" or "20 GiB"
+          "3gb" | "1.5" | expected a unit
+          "3gb" | "1,5 GiB" | expected a size
+          "3gb" | "8G" | expected a size
+          https://10.0.0.2 | https://0.0.0.0 | expected the address of one machine
+          https://10.0.0.2 | https://[::] | expected the address of one machine
+          10.0.0.2:7400 | 0.0.0.0:7400 | expected the address of one machine
+          10.0.0.2:7400 | 10.0.2:7400 | a full IP address
+          10.0.0.2:7400 | 10.0.0.256:7400 | a full IP address
+          10.0.0.2:7400 | 010.0.0.2:7400 | a full IP address
+          10.0.0.2:7400 | a..example.com:7400 | expected a DNS name
+          ../data | ~/data | data_directory = "~/data": expected a plain path
+          ../data | $HOME/data | expected a plain path
+          ../data | file:///data | expected a plain path
           role = "store" | role = "edge" | role = "edge": expected store
           role = "store" | role = "host" | only a store has Raft settings
           role = "store" | role = store | invalid TOML at line 2

@@ -41,7 +41,7 @@ final class CacheBackend implements Backend {
   private final NodeConfig config;
   private final PitonClient upstream;
   private final CacheRepository cache;
-  private final BooleanSupplier isWarmingUp;
+  private final BooleanSupplier isNodeReady;
 
   private CacheBackend(
       NodeConfig config,
@@ -49,13 +49,13 @@ final class CacheBackend implements Backend {
       CacheRepository cache,
       ClusterClock clock,
       CacheHistory history,
-      BooleanSupplier isWarmingUp) {
+      BooleanSupplier isNodeReady) {
     this.clock = clock;
     this.history = history;
     this.config = config;
     this.upstream = upstream;
     this.cache = cache;
-    this.isWarmingUp = isWarmingUp;
+    this.isNodeReady = isNodeReady;
   }
 
   static CacheBackend open(
@@ -64,7 +64,7 @@ final class CacheBackend implements Backend {
       CacheHistory history,
       ClusterClock clock,
       HttpTransport transport,
-      BooleanSupplier isWarmingUp) {
+      BooleanSupplier isNodeReady) {
     CacheOptions options =
         new CacheOptions(config.getCacheMemoryBytes(), stateDirectory, config.getCacheDiskBytes());
     transport.setTimeListener(clock::recordTime);
@@ -76,7 +76,7 @@ final class CacheBackend implements Backend {
           case REGION -> SharedCache.openRegion(upstream, upstream, options);
           default -> HostCache.open(upstream, options);
         };
-    return new CacheBackend(config, upstream, cache, clock, history, isWarmingUp);
+    return new CacheBackend(config, upstream, cache, clock, history, isNodeReady);
   }
 
   /**
@@ -133,7 +133,7 @@ final class CacheBackend implements Backend {
     CacheStatus status = cache.getStatus();
     return NodeStatus.of(
         config,
-        status.isReady() && !isWarmingUp.getAsBoolean() && history.findRejectionReason().isEmpty(),
+        status.isReady() && isNodeReady.getAsBoolean() && history.findRejectionReason().isEmpty(),
         false,
         false,
         status.sequence(),

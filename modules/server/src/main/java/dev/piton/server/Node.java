@@ -149,7 +149,13 @@ public final class Node {
     ClusterClock clock =
         new ClusterClock(stateDirectory == null ? null : stateDirectory.resolveSibling("clock"));
     CacheBackend backend =
-        CacheBackend.open(config, stateDirectory, history, clock, transport, warmUp::isRunning);
+        CacheBackend.open(
+            config,
+            stateDirectory,
+            history,
+            clock,
+            transport,
+            () -> !warmUp.isRunning() && tokenKeys.hasValidKey());
     hostRoutes.useCache(backend.getRepository());
     return backend;
   }
@@ -192,7 +198,8 @@ public final class Node {
     while (true) {
       CompletableFuture<Throwable> failure = new CompletableFuture<>();
       try (Backend backend =
-              StoreBackend.open(config, stateDirectory, transport, failure::complete);
+              StoreBackend.open(
+                  config, stateDirectory, transport, tokenKeys::hasValidKey, failure::complete);
           ApiServer server = startServer(backend)) {
         mayRetryStart = false;
         if (!serveUntilStopped(backend, server, failure)) {

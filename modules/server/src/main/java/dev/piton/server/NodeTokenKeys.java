@@ -16,6 +16,7 @@ final class NodeTokenKeys implements RevocationTracker {
 
   private final RevocationRecord record;
   private final TokenVerifier verifier;
+  private boolean hadValidKey = true;
 
   NodeTokenKeys(NodeConfig config) {
     record = new RevocationRecord(config.dataDirectory(), RecordFile::writeText);
@@ -38,8 +39,17 @@ final class NodeTokenKeys implements RevocationTracker {
     }
   }
 
+  /** Returns false if the node must reject every token. It never blocks. */
+  boolean hasValidKey() {
+    return !verifier.getKeyIds().isEmpty();
+  }
+
   /** For one thread only. */
   void saveRevocations() throws InterruptedException {
     record.saveKeyIds(verifier.readRevokedKeyIds());
+    if (hadValidKey && !hasValidKey()) {
+      LOG.error("not ready, since every token key is revoked; copy the current token-keys.json");
+    }
+    hadValidKey = hasValidKey();
   }
 }

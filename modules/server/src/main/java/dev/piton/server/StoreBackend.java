@@ -35,6 +35,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 
@@ -59,14 +60,15 @@ final class StoreBackend implements Backend {
       StorePeers peers,
       Path checkpointsDirectory,
       SpaceRecovery spaceRecovery,
-      AtomicBoolean mayBeginLog) {
+      AtomicBoolean mayBeginLog,
+      BooleanSupplier hasTokenKey) {
     this.checkpointsDirectory = checkpointsDirectory;
     this.config = config;
     this.store = store;
     this.peers = peers;
     this.spaceRecovery = spaceRecovery;
     history = new StoreHistory(config, store, mayBeginLog);
-    status = new StoreStatusReader(config, store, history);
+    status = new StoreStatusReader(config, store, history, hasTokenKey);
     handover = new LeadershipHandover(store.getLog(), peers, status::readNodeStatus);
   }
 
@@ -74,6 +76,7 @@ final class StoreBackend implements Backend {
       NodeConfig config,
       Path stateDirectory,
       HttpTransport transport,
+      BooleanSupplier hasTokenKey,
       Consumer<Throwable> fatalErrorHandler)
       throws IOException {
     StoreOptions options =
@@ -98,7 +101,8 @@ final class StoreBackend implements Backend {
               peers,
               checkpointsDirectory,
               new SpaceRecovery(stateDirectory, config.getDiskReserveBytes(), peers),
-              mayBeginLog);
+              mayBeginLog,
+              hasTokenKey);
       backend.spaceRecovery.startMonitor(backend.store.getLog(), fatalErrorHandler);
       return backend;
     } catch (IOException | RuntimeException e) {

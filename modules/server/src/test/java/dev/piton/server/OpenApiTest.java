@@ -62,7 +62,7 @@ class OpenApiTest {
     NodeConfig config =
         LocalCluster.create(directory.resolve("store"), ClusterShape.of(1, 0, 0, 1, 0))
             .readConfig("store-0");
-    store = StoreBackend.open(config, config.dataDirectory(), transport, _ -> {});
+    store = StoreBackend.open(config, config.dataDirectory(), transport, () -> true, _ -> {});
     server =
         new TestServer(directory, repository, AdmissionLimits.of(2, 256 << 20), store.getRoutes());
     document = new YAMLMapper().readTree(server.sendGet("/v1/openapi.yaml").body());

@@ -9,10 +9,13 @@ import dev.piton.model.RepositoryPath;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
@@ -44,6 +47,8 @@ final class CommandParser {
     @Option(names = "--version", versionHelp = true, description = "Print the version.")
     boolean isVersionRequested;
   }
+
+  private static final Pattern COUNT_OPTION = Pattern.compile("-[0-9]+");
 
   private final CommandLine commandLine = new CommandLine(new RootCommand());
   private Path workingDirectory = Path.of("/");
@@ -80,7 +85,7 @@ final class CommandParser {
   /** Returns the innermost command that {@code arguments} name, with its options assigned. */
   CommandLine parseArguments(List<String> arguments, Path workingDirectory) {
     this.workingDirectory = workingDirectory;
-    ParseResult result = commandLine.parseArgs(arguments.toArray(String[]::new));
+    ParseResult result = commandLine.parseArgs(expandCounts(arguments));
     while (result.hasSubcommand()
         && !result.isUsageHelpRequested()
         && !result.isVersionHelpRequested()) {
@@ -93,6 +98,33 @@ final class CommandParser {
       throw new ParameterException(selected, "Missing command");
     }
     return selected;
+  }
+
+  /**
+   * Replaces Git's {@code -5} by {@code --limit=5}. picocli would take it for a parameter, and a
+   * command without that option would report an empty result for the path "-5".
+   */
+  private String[] expandCounts(List<String> arguments) {
+    String[] expanded = arguments.toArray(String[]::new);
+    CommandLine command =
+        arguments.isEmpty() ? null : commandLine.getSubcommands().get(arguments.getFirst());
+    if (command == null || !command.getSubcommands().isEmpty()) {
+      return expanded;
+    }
+    Map<String, OptionSpec> options = command.getCommandSpec().optionsMap();
+    for (int index = 1; index < expanded.length && !expanded[index].equals("--"); index++) {
+      OptionSpec option = options.get(expanded[index]);
+      if (option != null) {
+        index += option.arity().min();
+      } else if (COUNT_OPTION.matcher(expanded[index]).matches()) {
+        if (!options.containsKey("--limit")) {
+          throw new ParameterException(
+              command, "Unknown option: '" + expanded[index] + "'. Put -- before such a parameter");
+        }
+        expanded[index] = "--limit=" + expanded[index].substring(1);
+      }
+    }
+    return expanded;
   }
 
   private static <T> T convertValue(String text, Function<String, T> parser) {

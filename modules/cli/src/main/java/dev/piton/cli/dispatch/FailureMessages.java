@@ -1,5 +1,6 @@
 package dev.piton.cli.dispatch;
 
+import dev.piton.api.MainUnavailableException;
 import java.io.InterruptedIOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -31,6 +32,9 @@ final class FailureMessages {
       case UncheckedIOException e
           when e.getCause() != null && String.valueOf(e.getCause()).equals(e.getMessage()) ->
           describeCause(e.getCause());
+      case MainUnavailableException e when e.getLastKnown() != null ->
+          "%s\nlast_known=%s is a former tip of main; pass it as --rev if that is recent enough"
+              .formatted(e.getMessage(), e.getLastKnown());
       case NoSuchFileException e -> e.getFile() + ": no such file or directory";
       case AccessDeniedException e -> e.getFile() + ": permission denied";
       case FileAlreadyExistsException e -> e.getFile() + ": already exists";

@@ -41,6 +41,9 @@ public interface HostedJob {
 
   void pinMain(ChangesetId tip);
 
+  /** Names {@code changeset} in the host's request log. */
+  void recordRead(ChangesetId changeset);
+
   /** Waits for the memory to stream {@code sizeBytes}. Call it at most once. */
   void reserveOutputMemory(long sizeBytes);
 }

@@ -167,7 +167,15 @@ public final class Invocation implements AutoCloseable {
     if (job != null) {
       job.pinMain(changeset);
     }
+    recordRead(changeset);
     publicationListener.accept(changeset);
+  }
+
+  /** On a host, names {@code changeset} in the request log. */
+  public void recordRead(ChangesetId changeset) {
+    if (job != null) {
+      job.recordRead(changeset);
+    }
   }
 
   /** Replaces main with the changeset that an earlier attempt of this checkout began to publish. */
@@ -202,15 +210,19 @@ public final class Invocation implements AutoCloseable {
 
   /** {@code mainReader} is called at most once, and only on a host. */
   public Revision pinRevision(Revision revision, Supplier<ChangesetId> mainReader) {
-    if (job == null || !(revision instanceof Revision.Main)) {
+    if (job == null) {
       return revision;
     }
-    ChangesetId tip = job.findPinnedMain();
-    if (tip == null) {
-      tip = mainReader.get();
-      job.pinMain(tip);
+    ChangesetId changeset =
+        revision instanceof Revision.Main
+            ? job.findPinnedMain()
+            : revision.resolveId(getRepository());
+    if (changeset == null) {
+      changeset = mainReader.get();
+      job.pinMain(changeset);
     }
-    return new Revision.Id(tip);
+    job.recordRead(changeset);
+    return new Revision.Id(changeset);
   }
 
   /** On a host, waits for the memory to print {@code sizeBytes}. Call it at most once. */

@@ -53,6 +53,7 @@ final class JobSession implements HostedJob, CheckoutTarget {
     if (!request.arguments().getFirst().equals(name)) {
       throw PitonException.invalidRequest("the arguments are not those of command=" + name);
     }
+    exchange.getReadRecord().setArguments(request.arguments());
     Invocation invocation =
         Invocation.ofHostedJob(
             request.workingDirectory(),
@@ -119,6 +120,11 @@ final class JobSession implements HostedJob, CheckoutTarget {
   public void pinMain(ChangesetId tip) {
     pinnedMain = tip;
     channel.sendPinnedMain(tip);
+  }
+
+  @Override
+  public void recordRead(ChangesetId changeset) {
+    exchange.getReadRecord().addChangeset(changeset);
   }
 
   @Override

@@ -58,6 +58,7 @@ public final class MountCommand implements JobCommand {
     Base base =
         Mounts.mountRevision(
             invocation.getRepository(), revision.getRevision(), paths, target, mounter);
+    invocation.recordRead(base.changeset());
     if (json.isEnabled()) {
       invocation.getStdout().printJson(base);
     } else {

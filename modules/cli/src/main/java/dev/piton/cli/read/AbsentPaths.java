@@ -5,6 +5,8 @@ import dev.piton.api.Repository;
 import dev.piton.api.RequestContext;
 import dev.piton.api.Revision;
 import dev.piton.api.query.PageRequest;
+import dev.piton.cli.framework.CommandException;
+import dev.piton.cli.framework.ExitCode;
 import dev.piton.cli.framework.Invocation;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.PitonException;
@@ -14,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 
 /**
  * Warns of the paths of a query that do not exist, since an empty result for a mistyped path reads
@@ -21,6 +24,9 @@ import java.util.function.Predicate;
  */
 public final class AbsentPaths {
   private static final int MAX_NAMED_PATH_COUNT = 100;
+
+  /** Brackets are omitted, since they are common in file names. */
+  private static final Pattern PATHSPEC_SYNTAX = Pattern.compile("[*?]|^:[(!^]");
 
   private final Invocation invocation;
   private final Set<RepositoryPath> paths;
@@ -54,6 +60,16 @@ public final class AbsentPaths {
     return removeIf(path -> trees.findValue(root, path) != null);
   }
 
+  /** Throws the usage error of {@link #printWarnings} before a search prints anything. */
+  void rejectPatternsAt(Revision revision, String scope) {
+    List<RepositoryPath> patterns = paths.stream().filter(AbsentPaths::isPattern).toList();
+    new AbsentPaths(invocation, patterns).removePresentAt(revision).printWarnings(scope);
+  }
+
+  private static boolean isPattern(RepositoryPath path) {
+    return PATHSPEC_SYNTAX.matcher(path.toString()).find();
+  }
+
   /** Also removes the paths that an ancestor of {@code revision} had. */
   AbsentPaths removePresentUpTo(Revision revision) {
     removePresentAt(revision);
@@ -72,8 +88,19 @@ public final class AbsentPaths {
         .isEmpty();
   }
 
-  /** {@code scope} completes "does not exist". */
+  /**
+   * {@code scope} completes "does not exist". Throws a usage error for what Git would read as a
+   * pattern, since the result then lacks what its user asked for.
+   */
   public void printWarnings(String scope) {
+    for (RepositoryPath path : paths) {
+      if (isPattern(path)) {
+        throw new CommandException(
+            ExitCode.USAGE,
+            "path=%s does not exist %s, and a path is not a pattern; name directories or files, and filter the output"
+                .formatted(PitonException.quoteValue(path.toString()), scope));
+      }
+    }
     for (RepositoryPath path : paths.stream().limit(MAX_NAMED_PATH_COUNT).toList()) {
       invocation.printWarning(
           "path="

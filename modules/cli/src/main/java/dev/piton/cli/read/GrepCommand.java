@@ -80,6 +80,7 @@ public final class GrepCommand implements Subcommand {
     AbsentPaths absentPaths =
         new AbsentPaths(invocation, Stream.concat(paths.stream(), excludedPaths.stream()).toList());
     Revision pinned = invocation.pinRevision(revision.getRevision());
+    absentPaths.rejectPatternsAt(pinned, "at this revision");
     AtomicReference<Revision> searched = new AtomicReference<>();
     PagedListing<GrepPage, GrepPage.Match> listing =
         PagedListing.of(

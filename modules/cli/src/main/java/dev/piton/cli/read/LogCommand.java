@@ -39,7 +39,7 @@ public final class LogCommand implements Subcommand {
   @Option(
       names = {"-n", "--limit"},
       paramLabel = "COUNT",
-      description = "Print at most this many. Default: all.")
+      description = "Print at most this many; -5 is -n 5. Default: all.")
   long maxCount = Long.MAX_VALUE;
 
   @Option(

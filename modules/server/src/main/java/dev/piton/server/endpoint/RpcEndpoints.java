@@ -5,6 +5,7 @@ import dev.piton.api.FeedSource;
 import dev.piton.api.LandResult;
 import dev.piton.api.Repository;
 import dev.piton.api.RequestContext;
+import dev.piton.api.TipBundle;
 import dev.piton.api.Want;
 import dev.piton.client.protocol.FeedProtocol;
 import dev.piton.client.protocol.FetchProtocol;
@@ -71,9 +72,12 @@ public final class RpcEndpoints {
         Headers.BINARY_TYPE,
         exchange.computeWithMemory(() -> {
           Q request = rpc.requestCodec().decodeRequest(body);
-          byte[] response =
-              rpc.responseCodec()
-                  .encode(rpc.handler().handleRequest(repository, exchange.getCaller(), request));
+          exchange.getReadRecord().setArguments(List.of(request));
+          A result = rpc.handler().handleRequest(repository, exchange.getCaller(), request);
+          if (result instanceof TipBundle bundle) {
+            exchange.getReadRecord().addChangeset(bundle.tip().changeset());
+          }
+          byte[] response = rpc.responseCodec().encode(result);
           exchange.holdMemory(response.length);
           return response;
         }));
@@ -101,6 +105,7 @@ public final class RpcEndpoints {
     byte[] body = exchange.readBodyBytes();
     FetchProtocol.Request request =
         exchange.computeWithMemory(() -> FetchProtocol.Request.CODEC.decodeRequest(body));
+    exchange.getReadRecord().setArguments(request.wants());
     if (request.wants().size() > 1
         || request.wants().stream().anyMatch(RpcEndpoints::isUnbounded)) {
       exchange.reserveResponseMemory(Long.MAX_VALUE);

@@ -469,6 +469,7 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
               System.nanoTime() - startNanos,
               exchange == null ? 0 : exchange.getResponseBody().getSentBytes(),
               exchange == null ? null : exchange.getOutcome(),
+              exchange == null ? null : exchange.getReadRecord(),
               failure);
       try {
         if (status == RequestRecord.ABORTED) {

@@ -67,6 +67,7 @@ public final class Exchange {
   private final RequestBody requestBody;
   private final ResponseBody responseBody;
   private final Ticket ticket;
+  private final ReadRecord readRecord = new ReadRecord();
   private @Nullable String outcome;
 
   Exchange(
@@ -253,10 +254,15 @@ public final class Exchange {
 
   /** States the changeset at which the response was computed. */
   public void setRevisionHeaders(ChangesetId changeset, @Nullable Long sequence) {
+    readRecord.addChangeset(changeset);
     setHeader(Headers.CHANGESET, changeset.toString());
     if (sequence != null) {
       setHeader(Headers.SEQUENCE, sequence.toString());
     }
+  }
+
+  public ReadRecord getReadRecord() {
+    return readRecord;
   }
 
   /** Describes a completed write. The request is then always logged, with this message. */

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param subject null if the request was not authenticated
  * @param status the HTTP status, or {@link #ABORTED}
  * @param outcome what a write did
+ * @param read null if the request did not reach its endpoint
  * @param failure why the request was rejected or aborted
  */
 public record RequestRecord(
@@ -19,6 +20,7 @@ public record RequestRecord(
     long durationNanos,
     long sentBytes,
     @Nullable String outcome,
+    @Nullable ReadRecord read,
     @Nullable Throwable failure) {
   /** Stands for a response that was not completed, as in nginx. */
   public static final int ABORTED = 499;

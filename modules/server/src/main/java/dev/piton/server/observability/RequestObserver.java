@@ -6,6 +6,7 @@ import dev.piton.client.protocol.ErrorBody;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
 import dev.piton.server.admission.RequestClass;
+import dev.piton.server.http.ReadRecord;
 import dev.piton.server.http.RequestRecord;
 import dev.piton.server.http.Route;
 import io.micrometer.core.instrument.Counter;
@@ -143,10 +144,15 @@ public final class RequestObserver implements Consumer<RequestRecord> {
             && request.status() != ErrorBody.getStatus(ErrorCode.INVALID_REQUEST);
     boolean mayQuoteError = isUnderstood || request.subject() == null;
     String target = request.target();
+    ReadRecord read = isUnderstood ? request.read() : null;
     line.addKeyValue("endpoint", endpoint)
         .addKeyValue(
             "target",
             isUnderstood ? target.substring(0, Math.min(target.length(), MAX_TARGET_LENGTH)) : null)
+        .addKeyValue("changeset", read == null ? null : read.formatChangesets())
+        // Long to format, so not for the slow requests of an overloaded node.
+        .addKeyValue(
+            "arguments", read == null || !LOG.isDebugEnabled() ? null : read.formatArguments())
         .addKeyValue("subject", request.subject())
         .addKeyValue("status", request.status())
         .addKeyValue("duration_ms", TimeUnit.NANOSECONDS.toMillis(request.durationNanos()))

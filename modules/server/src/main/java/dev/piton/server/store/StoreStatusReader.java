@@ -9,6 +9,7 @@ import dev.piton.store.Store;
 import dev.piton.store.StoreStatus;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -58,10 +59,13 @@ public final class StoreStatusReader {
   private volatile NodeConfig config;
   private final Store store;
   private final StoreHistory history;
+  private final BooleanSupplier hasTokenKey;
   private final Sampler<Statuses> statuses;
   private final Sampler<Long> freeBytes;
 
-  public StoreStatusReader(NodeConfig config, Store store, StoreHistory history) {
+  public StoreStatusReader(
+      NodeConfig config, Store store, StoreHistory history, BooleanSupplier hasTokenKey) {
+    this.hasTokenKey = hasTokenKey;
     this.history = history;
     this.config = config;
     this.store = store;
@@ -91,6 +95,7 @@ public final class StoreStatusReader {
             status.isReady()
                 && sample.isCurrent()
                 && space.isCurrent()
+                && hasTokenKey.getAsBoolean()
                 && history.findRejectionReason().isEmpty()
                 && store.getReadStallTime().compareTo(HandoverReason.MAX_LEADER_LAG) < 0,
             status.isLeader() && sample.isCurrent(),

@@ -98,6 +98,8 @@ class ReadCommandsTest {
         .isEqualTo(second + " 2 Edit \\u001b[31m\n" + first + " 1 Add files\n");
     assertThat(runText("log", "-n", 1, "src").lines().filter(line -> line.startsWith("changeset")))
         .containsExactly("changeset " + second);
+    assertThat(runText("log", "-1", "src")).isEqualTo(runText("log", "-n", 1, "src"));
+    assertThat(runText("log", "--", "-1")).isEmpty();
   }
 
   @Test
@@ -149,6 +151,11 @@ class ReadCommandsTest {
     "cat src/a.txt --rev tip, 2, --rev",
     "cat src/a.txt --rev 999, 1, 999",
     "log -n 0, 2, --limit=0",
+    "log -n -1, 2, --limit=-1",
+    "grep -3 one, 2, Unknown option: '-3'",
+    "grep one *.txt, 2, not a pattern",
+    "grep one :!*.txt, 2, not a pattern",
+    "watch src/?.txt, 2, not a pattern",
     "grep (, 1, pattern",
     "chekout, 2, checkout",
   })

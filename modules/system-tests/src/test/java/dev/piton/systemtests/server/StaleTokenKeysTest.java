@@ -46,6 +46,7 @@ class StaleTokenKeysTest {
       for (TestNode node : cluster.getNodes(role)) {
         restartWithStaleKeys(node);
         assertThat(readStatus(node)).as(node.name()).isEqualTo(401);
+        assertNotReady(node);
       }
     }
 
@@ -60,10 +61,21 @@ class StaleTokenKeysTest {
   void storeLearnsTheRevocationFromItsPeers() throws IOException {
     TestNode store = cluster.getNodes("store").getFirst();
 
+    String currentKeys = Files.readString(getKeysFile(store));
     restartWithStaleKeys(store);
 
-    cluster.waitUntilReady(store);
     Polling.waitUntil("the first probe of a peer", () -> readStatus(store) == 401);
+    cluster.waitForLogMessage(store, "every token key is revoked");
+    assertNotReady(store);
+
+    Files.writeString(getKeysFile(store), currentKeys);
+    cluster.waitUntilReady(store);
+  }
+
+  private void assertNotReady(TestNode node) {
+    assertThat(cluster.getApi(node).sendRequest("GET", "/healthz", new byte[0]).statusCode())
+        .as(node.name())
+        .isEqualTo(503);
   }
 
   private void restartWithStaleKeys(TestNode node) throws IOException {

@@ -73,11 +73,14 @@ class WorkspaceCommandsTest {
       if (query.startsWith("diff --from")) {
         runIn(workspace, 0, "land", "-m", "m");
       }
-      String paths = " typo/kept typo/*.c" + (query.startsWith("grep") ? "" : " typo/gone");
+      String paths = " typo/kept typo/[id].c" + (query.startsWith("grep") ? "" : " typo/gone");
       assertThat(runIn(workspace, 0, (Object[]) (query + paths).split(" ")).stderr())
           .as(query)
           .hasLineCount(1)
-          .contains("warning", "typo/*.c");
+          .contains("warning", "typo/[id].c");
+      assertThat(runIn(workspace, 2, (Object[]) (query + " typo/*.c").split(" ")).stderr())
+          .as(query)
+          .contains("typo/*.c", "not a pattern");
     }
   }
 
