@@ -172,16 +172,20 @@ final class StackRebase {
     return new RebasePreview(top.getTop().id(), top.getTop().id(), null);
   }
 
-  /** A stack that is already on {@code onto} is its own result, unless it must be restored. */
+  /**
+   * A stack that is already on {@code onto} is its own result, unless a draft of it is outdated.
+   */
   private boolean isInPlace(List<PendingDraft> drafts) {
-    if (hasResolutions
-        || drafts.isEmpty()
-        || !onto.getTop().id().equals(drafts.getFirst().draft().changeset().parent())) {
-      return false;
-    }
-    ChangesetId draft = drafts.getLast().draft().id();
+    return !hasResolutions
+        && !drafts.isEmpty()
+        && onto.getTop().id().equals(drafts.getFirst().draft().changeset().parent())
+        && drafts.stream().map(each -> each.draft().id()).allMatch(this::isCurrent);
+  }
+
+  private boolean isCurrent(ChangesetId draft) {
     ChangeRecord record = landedDrafts.findRecord(draft);
-    return record == null || draft.equals(record.findOpenDraft()) || !rules.mayRestore(record);
+    return record == null
+        || (!record.isDiscarded() && landedDrafts.hasSameEdits(draft, record.getLatest().draft()));
   }
 
   private AppliedChange applyDraft(PendingDraft pending) {

@@ -364,6 +364,21 @@ class StackResolutionTest extends MergeTestBase {
   }
 
   @Test
+  void amendedDraftIsRejectedEvenIfMainHasNotMoved() {
+    ChangesetId lower = createDraft(base, writeText("secret", "token"), writeText("kept", ""));
+    ChangesetId upper = createDraft(lower, writeText("upper", ""));
+    ChangesetId amended = amendDraft(lower, writeText("kept", ""));
+
+    for (ChangesetId draft : List.of(lower, upper)) {
+      assertFailure(ErrorCode.CONFLICT, "superseded by draft=" + amended, () -> rebaseDraft(draft));
+    }
+    assertThat(readFiles(rebaseOnto(upper, amended)))
+        .containsKey("upper")
+        .doesNotContainKey("secret");
+    assertThat(readFiles(restoreDraft(lower))).containsKey("secret");
+  }
+
+  @Test
   void lowerDraftThatIsStillEmptyDoesNotBlockAnUpperOne() {
     ChangesetId lower = createDraft(base, writeText("notes", "both\n"));
     ChangesetId upper = createDraft(lower, writeText("upper", ""));
