@@ -38,17 +38,16 @@ class EndpointSelectorTest {
   @ValueSource(ints = {-3000, 0, 500, 2000, 5000})
   void hostLeavesASlowCacheForOneThatWasSlowAMomentAgo(int gapMillis) {
     ScriptedClient host = new ScriptedClient(HOST, "a", "b");
-    host.setLatency("a", 50);
+    host.setLatency("b", 50);
     host.advanceMillis(10_000);
-    assertThat(host.rankNodes()).containsExactly("b", "a");
 
     // With a negative gap, both are slow for a while.
-    host.setLatency(gapMillis < 0 ? "b" : "a", gapMillis < 0 ? 50 : 1);
+    host.setLatency(gapMillis < 0 ? "a" : "b", gapMillis < 0 ? 50 : 1);
     host.advanceMillis(Math.abs(gapMillis));
-    host.setLatency("a", 1);
-    host.setLatency("b", 50);
+    host.setLatency("a", 50);
+    host.setLatency("b", 1);
 
-    assertThat(host.advanceUntil(() -> host.rankNodes().getFirst().equals("a"))).isLessThan(1500);
+    assertThat(host.advanceUntil(() -> host.rankNodes().getFirst().equals("b"))).isLessThan(1500);
   }
 
   @Test

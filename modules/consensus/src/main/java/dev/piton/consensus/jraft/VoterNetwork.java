@@ -23,6 +23,9 @@ import org.slf4j.LoggerFactory;
 final class VoterNetwork {
   private static final Logger LOG = LoggerFactory.getLogger(VoterNetwork.class);
 
+  private static final Duration LOCAL_ROUND_TRIP = Duration.ofMillis(10);
+  private static final int LOCAL_SAMPLE_PERIOD = 10;
+
   private final RaftNode raftNode;
   private final ReplicaStorage storage;
   private final TransportClient client;
@@ -40,6 +43,7 @@ final class VoterNetwork {
           new LinkedBlockingQueue<>(),
           Thread.ofPlatform().daemon().name("raft-reads").factory());
 
+  private long checkCount;
   private volatile LeaderPreference preference = LeaderPreference.UNFIT;
 
   VoterNetwork(RaftNode raftNode, ReplicaStorage storage, TransportClient client) {
@@ -98,7 +102,12 @@ final class VoterNetwork {
 
   /** One thread calls it periodically, while the gate is open. */
   void checkNetwork(Administration administration, long pendingBytes) {
-    roundTrips.samplePeers(storage.getMembership());
+    // Within one region only the leader's own network matters, and idle stores should stay idle.
+    if (raftNode.isLeader()
+        || roundTrips.getQuorumNanos() > LOCAL_ROUND_TRIP.toNanos()
+        || checkCount++ % LOCAL_SAMPLE_PERIOD == 0) {
+      roundTrips.samplePeers(storage.getMembership());
+    }
     if (!raftNode.node.isLeader(false) || administration.isTransferring()) {
       placement.reset(System.nanoTime());
       return;
