@@ -47,4 +47,31 @@ class LeaderPlacementClusterTest {
       assertThat(readValues(leader)).containsExactly("value");
     }
   }
+
+  /** Its heartbeats still arrive, so Raft alone elects nobody before it has stepped down. */
+  @Test
+  void leaderThatReceivesNothingIsReplacedBeforeItStepsDown() throws Exception {
+    try (var cluster = new RaftTestCluster(directory, 3)) {
+      cluster.electionTimeout = Duration.ofSeconds(3);
+      RaftTestNode leader = cluster.startAll();
+      List<RaftTestNode> others = cluster.listOthers(leader);
+      others.forEach(node -> node.log.setLeaderPreference(LeaderPreference.NORMAL));
+      cluster.commitValue("value");
+      others.forEach(
+          node -> waitUntil("a sample", () -> node.log.getQuorumRoundTrip().isPositive()));
+      // Each new sample of the leader follows an exchange of reports.
+      for (int sampleCount = 0; sampleCount < 5; sampleCount++) {
+        Duration previous = leader.log.getQuorumRoundTrip();
+        waitUntil("the next sample", () -> !leader.log.getQuorumRoundTrip().equals(previous));
+      }
+
+      for (RaftTestNode node : others) {
+        cluster.getLink(leader, node).responsesStalled = true;
+        cluster.getLink(node, leader).stalled = true;
+      }
+
+      assertThat(readValues(RaftTestCluster.waitForLeader(others))).containsExactly("value");
+      assertThat(leader.getRole()).isEqualTo(LogStatus.Role.LEADER);
+    }
+  }
 }

@@ -18,6 +18,7 @@ final class Link implements AutoCloseable {
   final AtomicLong forwardedBytes = new AtomicLong();
   volatile boolean stalled;
   volatile boolean newestConnectionStalled;
+  volatile boolean responsesStalled;
   volatile long delayMillis;
   volatile long stallAfterBytes = Long.MAX_VALUE;
 
@@ -105,6 +106,7 @@ final class Link implements AutoCloseable {
 
   private boolean isStalled(Socket source) {
     return stalled
+        || (responsesStalled && source.getLocalPort() != getPort())
         || forwardedBytes.get() > stallAfterBytes
         || (newestConnectionStalled && source.equals(newestConnection));
   }

@@ -2,8 +2,10 @@ package dev.piton.consensus;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.piton.io.FileOperations;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
@@ -53,7 +55,7 @@ final class RaftTestNode {
     }
   }
 
-  /** Copies the disk of the stopped node. */
+  /** Copies the disk. A file that a running node deletes meanwhile may be absent. */
   Path copyDisk() throws IOException {
     Path copy = Files.createTempDirectory(directory.getParent(), "copy").resolve(id);
     copyDirectory(directory, copy);
@@ -66,9 +68,16 @@ final class RaftTestNode {
   }
 
   private static void copyDirectory(Path source, Path target) throws IOException {
-    try (Stream<Path> paths = Files.walk(source)) {
-      for (Path path : paths.toList()) {
-        Files.copy(path, target.resolve(source.relativize(path)));
+    Files.createDirectories(target);
+    for (Path path : FileOperations.listDirectory(source)) {
+      try {
+        if (Files.isDirectory(path)) {
+          copyDirectory(path, target.resolve(path.getFileName()));
+        } else {
+          Files.copy(path, target.resolve(path.getFileName()));
+        }
+      } catch (NoSuchFileException e) {
+        // The node has deleted it since the listing.
       }
     }
   }
