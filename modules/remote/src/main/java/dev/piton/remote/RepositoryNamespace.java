@@ -1,5 +1,8 @@
 package dev.piton.remote;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import dev.piton.api.MainRequest;
 import dev.piton.api.GitIndex;
 import dev.piton.api.GitObject;
 import dev.piton.api.Repository;
@@ -48,9 +51,7 @@ final class RepositoryNamespace implements Namespace {
   public List<Ref> listRefs(List<String> prefixes) {
     List<Ref> refs = new ArrayList<>();
     if (Namespace.isListed(HEAD, prefixes) || Namespace.isListed(MAIN, prefixes)) {
-      Tip tip = repository.readMain();
-      GitId id = tip.sequence() == 0 ? null : index.readCommit(tip.changeset()).id();
-      refs.addAll(Namespace.listMainRefs(id, prefixes));
+      refs.addAll(Namespace.listMainRefs(readMainId(), prefixes));
     }
     for (String prefix : prefixes.stream().distinct().toList()) {
       Matcher draft = DRAFT_REF.matcher(prefix);
@@ -60,6 +61,25 @@ final class RepositoryNamespace implements Namespace {
       }
     }
     return refs;
+  }
+
+  /** The fetch of a hint follows, so its id lists share the round trip of the commit's id. */
+  private @Nullable GitId readMainId() {
+    Tip tip =
+        hint == null
+            ? repository.readMain()
+            : repository.readMain(MainRequest.of(MainRequest.Kind.CONTENT, hint.toPaths())).tip();
+    if (tip.sequence() == 0) {
+      return null;
+    }
+    if (hint == null) {
+      return index.readCommit(tip.changeset()).id();
+    }
+    Future<GitObject> commit =
+        CompletableFuture.supplyAsync(
+            () -> index.readCommit(tip.changeset()), Thread::startVirtualThread);
+    objects.prefetchPaths(tip.root(), hint, true);
+    return RequestContext.getCurrent().getDeadline().awaitResult(commit, "a Git id").id();
   }
 
   private @Nullable GitId findDraft(ChangesetId draft) {

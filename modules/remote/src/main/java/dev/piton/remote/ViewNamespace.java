@@ -85,6 +85,14 @@ final class ViewNamespace implements Namespace {
   private CommitNode buildCurrentView() {
     ChangesetId changeset =
         url.revision().resolveId(repository, MainRequest.of(MainRequest.Kind.CONTENT, url.paths()));
+    if (changeset.equals(Changeset.GENESIS_ID)) {
+      throw PitonException.notFound("main is empty, so it has no view");
+    }
+    if (repository.readChangeset(changeset).isDraft()) {
+      // Derives its id lists now. For those of main, a store waits by itself.
+      objects.getIndex().readCommit(changeset);
+    }
+    CommitNode view = buildView(changeset);
     TreeId root = repository.readChangeset(changeset).root();
     for (RepositoryPath path : url.paths()) {
       if (repository.findValue(root, path) == null) {
@@ -93,9 +101,6 @@ final class ViewNamespace implements Namespace {
                 .formatted(PitonException.quoteValue(path.toString()), changeset));
       }
     }
-    // Waits until the trees have their id lists.
-    objects.getIndex().readCommit(changeset);
-    CommitNode view = buildView(changeset);
     listedViews.put(view.getId(), changeset);
     return view;
   }
@@ -109,7 +114,9 @@ final class ViewNamespace implements Namespace {
 
   private CommitNode buildView(ChangesetId id) {
     Changeset changeset = repository.readChangeset(id);
-    GitId tree = buildTree(changeset.root(), PathSelection.of(url.paths()));
+    PathSelection paths = PathSelection.of(url.paths());
+    objects.prefetchPaths(changeset.root(), paths, false);
+    GitId tree = buildTree(changeset.root(), paths);
     String message = Blobs.readText(repository, changeset.description().message());
     byte[] content =
         GitMapping.formatCommit(

@@ -1,5 +1,6 @@
 package dev.piton.remote.pack;
 
+import dev.piton.model.PathSelection;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Blobs;
@@ -39,6 +40,8 @@ public final class GitObjects {
   private final Repository repository;
   private final GitIndex index;
   private final Map<GitId, GitTree> syntheticTrees = new HashMap<>();
+  private Map<TreeId, Tree> prefetchedTrees = Map.of();
+  private Map<TreeId, GitIdList> prefetchedLists = Map.of();
 
   public GitObjects(Repository repository) {
     this.repository = repository;
@@ -51,6 +54,24 @@ public final class GitObjects {
 
   public GitIndex getIndex() {
     return index;
+  }
+
+  /** Loads what a hint, or without siblings a view, will need, with one request for id lists. */
+  public void prefetchPaths(TreeId root, PathSelection paths, boolean includesSiblings) {
+    prefetchedTrees = PathTrees.collectTrees(root, paths, includesSiblings, this::readTrees);
+    RequestContext.getCurrent().holdMemory(getPrefetchedBytes());
+    prefetchedLists =
+        readIdLists(
+            prefetchedTrees.entrySet().stream()
+                .filter(tree -> !tree.getValue().hasShards())
+                .map(Map.Entry::getKey)
+                .toList());
+  }
+
+  long getPrefetchedBytes() {
+    return prefetchedTrees.values().stream().mapToLong(tree -> tree.members().size()).sum()
+        * GitTree.ENTRY_HEAP_BYTES
+        / 2;
   }
 
   /** Adds a tree that exists only in this request, and returns its id. */
@@ -138,9 +159,38 @@ public final class GitObjects {
   private Map<TreeId, Tree> readTrees(Collection<TreeId> ids) {
     Map<TreeId, Tree> trees = new LinkedHashMap<>();
     repository
-        .readObjects(ids)
+        .readObjects(addPrefetched(ids, prefetchedTrees, trees))
         .forEach(object -> trees.put((TreeId) object.id(), repository.parseTree(object)));
     return trees;
+  }
+
+  private Map<TreeId, GitIdList> readIdLists(List<TreeId> ids) {
+    Map<TreeId, GitIdList> lists = new HashMap<>();
+    List<TreeId> misses = addPrefetched(ids, prefetchedLists, lists);
+    for (int start = 0; start < misses.size(); start += GitIndex.MAX_BATCH_COUNT) {
+      List<TreeId> batch =
+          misses.subList(start, Math.min(misses.size(), start + GitIndex.MAX_BATCH_COUNT));
+      List<GitIdList> batchLists = index.readIdLists(batch);
+      for (int position = 0; position < batch.size(); position++) {
+        lists.put(batch.get(position), batchLists.get(position));
+      }
+    }
+    return lists;
+  }
+
+  /** Copies the values of {@code ids} that {@code source} has, and returns the other ids. */
+  private static <V> List<TreeId> addPrefetched(
+      Collection<TreeId> ids, Map<TreeId, V> source, Map<TreeId, V> target) {
+    List<TreeId> misses = new ArrayList<>();
+    for (TreeId id : ids) {
+      V value = source.get(id);
+      if (value == null) {
+        misses.add(id);
+      } else {
+        target.put(id, value);
+      }
+    }
+    return misses;
   }
 
   private static long countEntries(Tree tree) {
@@ -166,15 +216,7 @@ public final class GitObjects {
       shards.removeIf(objects::containsKey);
       level = readTrees(shards);
     }
-    Map<TreeId, GitIdList> lists = new HashMap<>();
-    for (int start = 0; start < unsharded.size(); start += GitIndex.MAX_BATCH_COUNT) {
-      List<TreeId> batch =
-          unsharded.subList(start, Math.min(unsharded.size(), start + GitIndex.MAX_BATCH_COUNT));
-      List<GitIdList> batchLists = index.readIdLists(batch);
-      for (int position = 0; position < batch.size(); position++) {
-        lists.put(batch.get(position), batchLists.get(position));
-      }
-    }
+    Map<TreeId, GitIdList> lists = readIdLists(unsharded);
     Map<TreeId, List<GitTreeEntry>> entriesById = new HashMap<>();
     for (TreeId directory : directories.keySet()) {
       List<GitTreeEntry> entries = new ArrayList<>();

@@ -1,5 +1,6 @@
 package dev.piton.remote.pack;
 
+import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.GitObject;
@@ -68,7 +69,7 @@ public final class ObjectSelection {
   private final List<CommitNode> commits;
   private final List<TreePlan> treePlans = new ArrayList<>();
   private final List<GitObject> looseObjects = new ArrayList<>();
-  private final long commitHeapBytes;
+  private long fixedBytes;
   private long objectCount;
   private long contentBytes;
   private long keptBytes;
@@ -79,7 +80,7 @@ public final class ObjectSelection {
     this.batches = new TreeBatches(objects, this::recordProgress);
     this.progressListener = progressListener;
     this.commits = selection.listSentCommits();
-    this.commitHeapBytes = selection.getHeapBytes();
+    this.fixedBytes = selection.getHeapBytes();
     this.objectCount = commits.size();
   }
 
@@ -92,6 +93,12 @@ public final class ObjectSelection {
   public void addCommitContents(
       CommitSelection selection, ObjectFilter filter, @Nullable PathSelection hint) {
     if (hint != null) {
+      selection.listSentWants().stream()
+          .map(want -> want.tree().source())
+          .filter(Objects::nonNull)
+          .findFirst()
+          .ifPresent(root -> objects.prefetchPaths(root, hint, true));
+      fixedBytes += objects.getPrefetchedBytes();
       for (CommitNode want : selection.listSentWants()) {
         addRoot(want, selection.findBestHave(), hint, ObjectFilter.NONE);
       }
@@ -244,7 +251,7 @@ public final class ObjectSelection {
     long planCount = (long) treePlans.size() + visits.size() + looseObjects.size();
     context.expectResponseBytes(planCount > LARGE_TREE_COUNT ? Long.MAX_VALUE : contentBytes);
     context.holdMemory(
-        commitHeapBytes
+        fixedBytes
             + sentIds.getHeapBytes()
             + expandedIds.getHeapBytes()
             + PLAN_HEAP_BYTES * planCount
