@@ -219,7 +219,8 @@ public final class GitObjects {
     Map<TreeId, GitIdList> lists = readIdLists(unsharded);
     Map<TreeId, List<GitTreeEntry>> entriesById = new HashMap<>();
     for (TreeId directory : directories.keySet()) {
-      List<GitTreeEntry> entries = new ArrayList<>();
+      List<GitTreeEntry> entries =
+          new ArrayList<>(requireNonNull(objects.get(directory)).members().size());
       addEntries(directory, objects, lists, entries);
       entriesById.put(directory, entries);
     }

@@ -30,8 +30,4 @@ public record GitTree(TreeRef ref, List<GitTreeEntry> entries, byte @Nullable []
     }
     return content;
   }
-
-  long getHeapBytes() {
-    return (1L + entries.size()) * ENTRY_HEAP_BYTES;
-  }
 }

@@ -1,5 +1,6 @@
 package dev.piton.remote.pack;
 
+import dev.piton.model.BlobRef;
 import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 
@@ -37,15 +38,30 @@ public final class ObjectSelection {
   private static final int PLAN_HEAP_BYTES = 200;
   private static final int LARGE_TREE_COUNT = 20_000;
 
-  /** A small pack keeps its trees, and a larger one loads them again. */
-  private static final long MAX_KEPT_BYTES = 1 << 20;
+  private static final int BLOB_HEAP_BYTES = 110;
+
+  /** Plans keep their parts up to this size. The trees of the others are loaded again. */
+  private static final long MAX_KEPT_BYTES = Runtime.getRuntime().maxMemory() / 32;
 
   /**
    * What one tree adds to the pack.
    *
    * @param blobs the indexes of the entries whose content is sent; null for none
    */
-  record TreePlan(TreeRef tree, boolean isSent, @Nullable BitSet blobs, @Nullable GitTree kept) {}
+  record TreePlan(TreeRef tree, boolean isSent, @Nullable BitSet blobs, @Nullable Parts kept) {
+    Parts extractParts(GitTree loaded) {
+      List<BlobRef> refs = new ArrayList<>(blobs == null ? 0 : blobs.cardinality());
+      if (blobs != null) {
+        blobs.stream()
+            .mapToObj(index -> requireNonNull(loaded.entries().get(index).source()).value())
+            .forEach(value -> refs.add(((TreeValue.File) value).blob()));
+      }
+      return new Parts(isSent ? loaded.formatContent() : null, refs);
+    }
+  }
+
+  /** The content of a plan's tree if that is sent, and its blobs. */
+  record Parts(byte @Nullable [] content, List<BlobRef> blobs) {}
 
   /**
    * A tree to load.
@@ -219,12 +235,20 @@ public final class ObjectSelection {
       }
     }
     if (visit.isSent() || !blobs.isEmpty()) {
-      boolean isKept = keptBytes < MAX_KEPT_BYTES;
-      keptBytes += isKept ? tree.getHeapBytes() : 0;
-      treePlans.add(
-          new TreePlan(
-              tree.ref(), visit.isSent(), blobs.isEmpty() ? null : blobs, isKept ? tree : null));
+      addPlan(new TreePlan(tree.ref(), visit.isSent(), blobs.isEmpty() ? null : blobs, null), tree);
     }
+  }
+
+  private void addPlan(TreePlan plan, GitTree tree) {
+    if (keptBytes >= MAX_KEPT_BYTES) {
+      treePlans.add(plan);
+      return;
+    }
+    Parts parts = plan.extractParts(tree);
+    keptBytes +=
+        (parts.content() == null ? 0 : parts.content().length)
+            + (long) BLOB_HEAP_BYTES * parts.blobs().size();
+    treePlans.add(new TreePlan(plan.tree(), plan.isSent(), null, parts));
   }
 
   private static String getPitonName(GitTreeEntry entry) {

@@ -1,5 +1,8 @@
 package dev.piton.remote.pack;
 
+import dev.piton.model.Manifest;
+import dev.piton.model.BlobId;
+import dev.piton.remote.pack.ObjectSelection.Parts;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Blobs;
@@ -31,7 +34,7 @@ public final class PackSender {
   private final Repository repository;
   private final ObjectSelection selection;
   private final PackWriter writer;
-  private final List<Want> pendingBlobs = new ArrayList<>();
+  private final List<BlobId> pendingBlobs = new ArrayList<>();
 
   private PackSender(GitObjects objects, ObjectSelection selection, PackWriter writer) {
     this.batches = new TreeBatches(objects, selection::recordProgress);
@@ -77,18 +80,16 @@ public final class PackSender {
         batches.loadBatch(plans, plan -> plan.kept() == null ? List.of(plan.tree()) : List.of());
     Map<GitId, GitTree> trees = batch.trees();
     for (TreePlan plan : batch.items()) {
-      GitTree tree =
-          plan.kept() != null ? plan.kept() : requireNonNull(trees.get(plan.tree().id()));
-      if (plan.isSent()) {
+      Parts parts =
+          plan.kept() != null
+              ? plan.kept()
+              : plan.extractParts(requireNonNull(trees.get(plan.tree().id())));
+      if (parts.content() != null) {
         // A tree is mostly ids.
-        writer.writeObject(GitType.TREE, tree.formatContent(), false);
+        writer.writeObject(GitType.TREE, parts.content(), false);
       }
-      BitSet blobs = plan.blobs();
-      for (int index = blobs == null ? -1 : blobs.nextSetBit(0);
-          blobs != null && index >= 0;
-          index = blobs.nextSetBit(index + 1)) {
-        TreeValue value = requireNonNull(tree.entries().get(index).source()).value();
-        writeStored(GitType.BLOB, ((TreeValue.File) value).blob());
+      for (BlobRef blob : parts.blobs()) {
+        writeStored(GitType.BLOB, blob);
       }
     }
     return batch.items().size();
@@ -96,33 +97,45 @@ public final class PackSender {
 
   private void writeStored(GitType type, BlobRef content) throws IOException {
     if (type == GitType.BLOB && content.manifest() == null) {
-      pendingBlobs.add(new Want.Single(content.id()));
+      pendingBlobs.add(content.id());
       if (pendingBlobs.size() == BATCH_BLOB_COUNT) {
         writePendingBlobs();
       }
     } else {
       writer.beginObject(type, content.sizeBytes(), true);
-      Blobs.copyRange(repository, content, 0, content.sizeBytes(), writer);
+      List<BlobId> chunks =
+          content.manifest() == null
+              ? List.of(content.id())
+              : Manifest.decode(repository.readObject(content.manifest())).chunks();
+      fetchBlobs(chunks, (bytes, _) -> writer.write(bytes));
       writer.endObject();
     }
   }
 
   private void writePendingBlobs() {
-    if (pendingBlobs.isEmpty()) {
-      return;
+    if (!pendingBlobs.isEmpty()) {
+      fetchBlobs(
+          pendingBlobs, (bytes, isCompressible) -> writer.writeObject(GitType.BLOB, bytes, isCompressible));
+      pendingBlobs.clear();
     }
+  }
+
+  /** A node verifies what its fetch returns, and Git hashes each object, so this does neither. */
+  private void fetchBlobs(List<BlobId> ids, ContentSink sink) {
     Walker.fetchInOrder(
         repository,
-        List.copyOf(pendingBlobs),
+        ids.stream().<Want>map(Want.Single::new).toList(),
         blob -> {
           try {
             // What zstd could not shrink, deflate cannot either.
-            boolean isCompressible = blob.encoded().length < blob.getSizeBytes();
-            writer.writeObject(GitType.BLOB, repository.decodeContent(blob), isCompressible);
+            sink.writeContent(blob.decodeVerified(), blob.encoded().length < blob.getSizeBytes());
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }
         });
-    pendingBlobs.clear();
+  }
+
+  private interface ContentSink {
+    void writeContent(byte[] content, boolean isCompressible) throws IOException;
   }
 }
