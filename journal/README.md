@@ -126,6 +126,7 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 - [One merge, with resolutions](one-merge.md)
 - [A search that can stop inside a line](grep-engine.md)
 - [The Git mirror, and imports beside lands](git-mirror.md)
+- [One Git id for each changeset](git-ids.md)
 
 ## The simulator
 

@@ -28,11 +28,17 @@ public final class GitRemote {
   private static final int MAX_LISTED_VIEW_COUNT = 20_000;
 
   private final Repository repository;
+  private final long maxKeptBytes;
   private final TreeRequests treeRequests = new TreeRequests();
   private final Cache<GitId, ChangesetId> listedViews =
       Caffeine.newBuilder().maximumSize(MAX_LISTED_VIEW_COUNT).executor(Runnable::run).build();
 
   public GitRemote(Repository repository) {
+    this(repository, Runtime.getRuntime().maxMemory() / 32);
+  }
+
+  GitRemote(Repository repository, long maxKeptBytes) {
+    this.maxKeptBytes = maxKeptBytes;
     this.repository = repository;
   }
 
@@ -56,7 +62,7 @@ public final class GitRemote {
       UploadPackV2.writeAdvertisement(writer);
     } else {
       UploadPackV0.writeAdvertisement(
-          openNamespace(url, new GitObjects(repository)).listRefs(List.of()), writer);
+          openNamespace(url, new GitObjects(repository, maxKeptBytes)).listRefs(List.of()), writer);
     }
   }
 
@@ -67,7 +73,7 @@ public final class GitRemote {
   public void serveUploadPack(
       RemoteUrl url, @Nullable String protocol, InputStream body, RemoteResponse response)
       throws IOException {
-    GitObjects objects = new GitObjects(repository);
+    GitObjects objects = new GitObjects(repository, maxKeptBytes);
     Namespace namespace = openNamespace(url, objects);
     PacketReader reader = new PacketReader(new BufferedInputStream(body));
     if (isV2(protocol)) {

@@ -1,10 +1,8 @@
 package dev.piton.remote;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
-import dev.piton.api.MainRequest;
 import dev.piton.api.GitIndex;
 import dev.piton.api.GitObject;
+import dev.piton.api.MainRequest;
 import dev.piton.api.Repository;
 import dev.piton.api.RequestContext;
 import dev.piton.api.Tip;
@@ -23,6 +21,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;

@@ -40,7 +40,10 @@ abstract class RemoteFixture {
 
   @TempDir Path directory;
   final InMemoryRepository repository = new InMemoryRepository();
-  final GitRemote remote = new GitRemote(repository);
+
+  /** Keeps so little that most fetches also load trees a second time. */
+  final GitRemote remote = new GitRemote(repository, 500);
+
   final AtomicInteger requestCount = new AtomicInteger();
   final AtomicLong sentBytes = new AtomicLong();
   volatile boolean compresses;

@@ -1,6 +1,5 @@
 package dev.piton.remote.pack;
 
-import dev.piton.model.PathSelection;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Blobs;
@@ -10,6 +9,7 @@ import dev.piton.api.GitObject;
 import dev.piton.api.Repository;
 import dev.piton.api.RequestContext;
 import dev.piton.model.CorruptDataException;
+import dev.piton.model.PathSelection;
 import dev.piton.model.PitonException;
 import dev.piton.model.Tree;
 import dev.piton.model.TreeId;
@@ -39,17 +39,24 @@ public final class GitObjects {
 
   private final Repository repository;
   private final GitIndex index;
+  private final long maxKeptBytes;
   private final Map<GitId, GitTree> syntheticTrees = new HashMap<>();
   private Map<TreeId, Tree> prefetchedTrees = Map.of();
   private Map<TreeId, GitIdList> prefetchedLists = Map.of();
 
-  public GitObjects(Repository repository) {
+  /** A pack keeps {@code maxKeptBytes} of the trees that it selects, and loads the others again. */
+  public GitObjects(Repository repository, long maxKeptBytes) {
+    this.maxKeptBytes = maxKeptBytes;
     this.repository = repository;
     this.index = repository.getGitIndex();
   }
 
   public Repository getRepository() {
     return repository;
+  }
+
+  long getMaxKeptBytes() {
+    return maxKeptBytes;
   }
 
   public GitIndex getIndex() {

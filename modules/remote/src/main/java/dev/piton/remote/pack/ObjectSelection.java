@@ -1,11 +1,10 @@
 package dev.piton.remote.pack;
 
-import dev.piton.model.BlobRef;
-import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.GitObject;
 import dev.piton.api.RequestContext;
+import dev.piton.model.BlobRef;
 import dev.piton.model.FileMode;
 import dev.piton.model.PathSelection;
 import dev.piton.model.TreeValue;
@@ -23,6 +22,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -39,9 +39,6 @@ public final class ObjectSelection {
   private static final int LARGE_TREE_COUNT = 20_000;
 
   private static final int BLOB_HEAP_BYTES = 110;
-
-  /** Plans keep their parts up to this size. The trees of the others are loaded again. */
-  private static final long MAX_KEPT_BYTES = Runtime.getRuntime().maxMemory() / 32;
 
   /**
    * What one tree adds to the pack.
@@ -240,7 +237,7 @@ public final class ObjectSelection {
   }
 
   private void addPlan(TreePlan plan, GitTree tree) {
-    if (keptBytes >= MAX_KEPT_BYTES) {
+    if (keptBytes >= objects.getMaxKeptBytes()) {
       treePlans.add(plan);
       return;
     }

@@ -1,25 +1,22 @@
 package dev.piton.remote.pack;
 
-import dev.piton.model.Manifest;
-import dev.piton.model.BlobId;
-import dev.piton.remote.pack.ObjectSelection.Parts;
 import static java.util.Objects.requireNonNull;
 
-import dev.piton.api.Blobs;
 import dev.piton.api.GitObject;
 import dev.piton.api.Repository;
 import dev.piton.api.Walker;
 import dev.piton.api.Want;
+import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
-import dev.piton.model.TreeValue;
+import dev.piton.model.Manifest;
 import dev.piton.model.git.GitId;
 import dev.piton.model.git.GitType;
+import dev.piton.remote.pack.ObjectSelection.Parts;
 import dev.piton.remote.pack.ObjectSelection.TreePlan;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 
@@ -115,7 +112,8 @@ public final class PackSender {
   private void writePendingBlobs() {
     if (!pendingBlobs.isEmpty()) {
       fetchBlobs(
-          pendingBlobs, (bytes, isCompressible) -> writer.writeObject(GitType.BLOB, bytes, isCompressible));
+          pendingBlobs,
+          (bytes, isCompressible) -> writer.writeObject(GitType.BLOB, bytes, isCompressible));
       pendingBlobs.clear();
     }
   }
