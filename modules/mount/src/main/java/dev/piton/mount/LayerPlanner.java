@@ -37,9 +37,8 @@ final class LayerPlanner {
   /** Returns the views from the top layer down. */
   synchronized List<View> planLayers(Changeset changeset) {
     TreeId root = changeset.root();
-    boolean usesDelta = Node.LAYOUT.equals("delta");
-    Base base = usesDelta ? findBase(changeset.sequence()) : null;
-    if (usesDelta && base == null && changeset.sequence() != null) {
+    Base base = findBase(changeset.sequence());
+    if (base == null && changeset.sequence() != null) {
       base = new Base(new View(root, null), changeset.sequence());
     }
     if (base != null) {

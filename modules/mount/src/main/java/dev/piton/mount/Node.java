@@ -34,11 +34,6 @@ record Node(
     long parentId) {
   static final long ROOT_ID = 1;
 
-  /** For journal/mount-layers.md: "files" uses no delta, and "trees" also shares directories. */
-  static final String LAYOUT = System.getProperty("piton.mount.layout", "delta");
-
-  private static final boolean SHARES_DIRECTORIES = LAYOUT.equals("trees");
-
   /** The order is stored in the {@link NodeTable}. */
   enum Type {
     DIRECTORY(0040755, FileMode.DIRECTORY),
@@ -111,11 +106,11 @@ record Node(
         && path.low() == other.path.low()
         && content.equals(other.content)
         && Objects.equals(secondContent, other.secondContent)
-        && (!isDirectory() || SHARES_DIRECTORIES || parentId == other.parentId);
+        && (!isDirectory() || parentId == other.parentId);
   }
 
   int hashIdentity() {
     long hash = path.low() + content.word2() + (secondContent == null ? 0 : secondContent.word3());
-    return Long.hashCode(hash + (isDirectory() && !SHARES_DIRECTORIES ? parentId * 0x9e3779b97f4a7c15L : 0));
+    return Long.hashCode(hash + (isDirectory() ? parentId * 0x9e3779b97f4a7c15L : 0));
   }
 }
