@@ -36,4 +36,5 @@ A request that a dead daemon had read survives even SIGKILL, until it is answere
 nothing, so the host sends a heartbeat each second; after 25 s without one, a child of the helper answers everything with `EIO`. It is a child because the descriptor's `O_NONBLOCK` would be shared with the host.
 `FUSE_REQUEST_TIMEOUT` was no option: it aborts the whole connection, and every mount with it.
 
-`FUSE_INTERRUPT` gets `ENOSYS`. The daemon cannot tell SIGKILL from SIGCHLD, and `EINTR` from `stat` breaks ordinary programs. A killed process thus waits for at most the deadline of a miss.
+`FUSE_INTERRUPT` gets `ENOSYS`. The daemon cannot tell SIGKILL from SIGCHLD, and `EINTR` from `stat` breaks ordinary programs. At first a killed process therefore waited out the deadline of its miss, 15 s. Now the host polls
+`SigPnd` of the thread behind each slow request, and answers once it has SIGKILL.

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param body a copy of what follows {@code fuse_in_header}
  */
-record FuseRequest(int opcode, long unique, long nodeId, ByteBuffer body) {
+record FuseRequest(int opcode, long unique, long nodeId, int threadId, ByteBuffer body) {
   static final int LOOKUP = 1;
   static final int FORGET = 2;
   static final int GETATTR = 3;
@@ -32,6 +32,7 @@ record FuseRequest(int opcode, long unique, long nodeId, ByteBuffer body) {
         message.getInt(4),
         message.getLong(8),
         message.getLong(16),
+        message.getInt(32),
         ByteBuffer.wrap(body).order(ByteOrder.nativeOrder()));
   }
 

@@ -32,6 +32,7 @@ final class FuseSession {
    */
   private static final Duration FAILURE_RETENTION = Duration.ofSeconds(1);
 
+  private static final Duration CALLER_POLL_INTERVAL = Duration.ofMillis(250);
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
   private static final int REQUEST_BUFFER_BYTES = 64 << 10;
   private static final int USUAL_MAX_READ_BYTES = 128 << 10;
@@ -135,8 +136,25 @@ final class FuseSession {
       reply.clear();
     }
     counters.missCount().increment();
-    userCount.incrementAndGet();
-    Thread.startVirtualThread(() -> serveMiss(request));
+    userCount.addAndGet(2);
+    Thread loader = Thread.startVirtualThread(() -> serveMiss(request));
+    Thread.startVirtualThread(() -> watchCaller(request, loader));
+  }
+
+  /** Lets a killed process exit. FUSE_INTERRUPT would not say whether its signal is fatal. */
+  private void watchCaller(FuseRequest request, Thread loader) {
+    try (Arena arena = Arena.ofConfined()) {
+      while (!loader.join(CALLER_POLL_INTERVAL)) {
+        if (Callers.isKilled(request.threadId())) {
+          sendReply(request, new FuseReply(arena, 0), Libc.EINTR);
+          return;
+        }
+      }
+    } catch (InterruptedException _) {
+      // The loader replies by its deadline.
+    } finally {
+      releaseDevice();
+    }
   }
 
   private void serveMiss(FuseRequest request) {
