@@ -10,19 +10,19 @@
 #include <stdint.h>
 #include <sys/socket.h>
 
-enum { PROTOCOL_VERSION = 1, MAX_LAYER_COUNT = 2, LAYER_NAME_BYTES = 160, MAX_STATE_BYTES = 1024, BOOT_ID_BYTES = 37 };
+enum { PROTOCOL_VERSION = 1, MAX_LAYER_COUNT = 5, LAYER_NAME_BYTES = 160, MAX_DATA_BYTES = 32 << 10, BOOT_ID_BYTES = 37 };
 
-enum request_type { REQUEST_SERVE = 1, REQUEST_MOUNT, REQUEST_UNMOUNT };
+enum request_type { REQUEST_SERVE = 1, REQUEST_MOUNT, REQUEST_UNMOUNT, REQUEST_READ_AHEAD };
 
 /* The first message of a connection. A mount or an unmount carries the job's connection to the host. */
 struct request {
   uint32_t version;
   uint32_t type;
-  uint32_t state_size;
+  uint32_t data_size;
   /* Names in the root of the shared mount, from the top layer down. An unused one is empty. */
   char layers[MAX_LAYER_COUNT][LAYER_NAME_BYTES];
-  /* The content of .piton/state. */
-  char state[MAX_STATE_BYTES];
+  /* The content of .piton/state, or the paths to read ahead, each with a NUL. The message ends with it. */
+  char data[MAX_DATA_BYTES];
 };
 
 /* A reply is one of these bytes, and then a message for the job's user. */
@@ -58,6 +58,10 @@ int get_user_namespace(uid_t user_id, gid_t group_id);
 /* overlay.c: each runs in a process of its own, replies, and exits. */
 _Noreturn void mount_overlay(int connection, const struct request *request, const struct job *job);
 _Noreturn void unmount_overlay(int connection, const struct job *job);
+_Noreturn void read_ahead(int connection, const struct request *request);
+
+/* readahead.c */
+void read_paths(int root, const char *paths, size_t size);
 
 /* storage.c: the directories of the jobs, below the working directory. */
 enum { JOB_PATH_BYTES = 96 };

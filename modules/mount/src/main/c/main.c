@@ -175,7 +175,14 @@ static bool read_peer_option(int connection, int option, void *value, socklen_t 
   return getsockopt(connection, SOL_SOCKET, option, value, &size) == 0;
 }
 
-static void start_worker(int connection, const struct request *request, int job_connection) {
+static pid_t start_worker(void) {
+  pid_t worker = start_child();
+  if (worker == 0) alarm(WORKER_TIMEOUT_SECONDS);
+  if (worker > 0) worker_count++;
+  return worker;
+}
+
+static void start_job_worker(int connection, const struct request *request, int job_connection) {
   struct job job = {.user_namespace = -1};
   if (!read_peer_option(job_connection, SO_PEERCRED, &job.credentials, sizeof job.credentials) ||
       !read_peer_option(job_connection, SO_PEERPIDFD, &job.process, sizeof job.process)) {
@@ -184,14 +191,12 @@ static void start_worker(int connection, const struct request *request, int job_
   }
   bool needs_mapping = request->type == REQUEST_MOUNT && (job.credentials.uid != 0 || job.credentials.gid != 0);
   if (needs_mapping) job.user_namespace = get_user_namespace(job.credentials.uid, job.credentials.gid);
-  pid_t worker = needs_mapping && job.user_namespace < 0 ? -1 : start_child();
+  pid_t worker = needs_mapping && job.user_namespace < 0 ? -1 : start_worker();
   if (worker == 0) {
     close(job_connection);
-    alarm(WORKER_TIMEOUT_SECONDS);
     if (request->type == REQUEST_MOUNT) mount_overlay(connection, request, &job);
     unmount_overlay(connection, &job);
   }
-  if (worker > 0) worker_count++;
   if (worker < 0) send_reply(connection, REPLY_UNSUPPORTED, "the mount helper cannot create a process or a user namespace");
   close(job.process);
 }
@@ -208,12 +213,15 @@ static void serve_connection(int connection) {
   ssize_t size = recvmsg(connection, &message, MSG_CMSG_CLOEXEC);
   int job_connection = -1;
   if (control.header.cmsg_type == SCM_RIGHTS) memcpy(&job_connection, CMSG_DATA(&control.header), sizeof(int));
-  if (size != sizeof request || request.version != PROTOCOL_VERSION || request.type < REQUEST_SERVE || request.type > REQUEST_UNMOUNT) {
+  if (size < (ssize_t)offsetof(struct request, data) || (size_t)size != offsetof(struct request, data) + request.data_size ||
+      request.version != PROTOCOL_VERSION || request.type < REQUEST_SERVE || request.type > REQUEST_READ_AHEAD) {
     send_reply(connection, REPLY_UNSUPPORTED, "the mount helper is of another version; restart it");
   } else if (request.type == REQUEST_SERVE) {
     attach_host(connection);
+  } else if (request.type == REQUEST_READ_AHEAD) {
+    if (start_worker() == 0) read_ahead(connection, &request);
   } else {
-    start_worker(connection, &request, job_connection);
+    start_job_worker(connection, &request, job_connection);
   }
   if (job_connection >= 0) close(job_connection);
 }

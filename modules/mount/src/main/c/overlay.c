@@ -80,16 +80,22 @@ static void set_mount_attributes(int mount, struct mount_attr attributes, const 
   check_call(mount_setattr(mount, "", AT_EMPTY_PATH, &attributes, sizeof attributes), action);
 }
 
-static int open_layer(const char *name, const struct job *job) {
+static int open_layer(const char *name, int user_namespace) {
   check_request(strnlen(name, LAYER_NAME_BYTES) < LAYER_NAME_BYTES && name[strspn(name, "0123456789abcdef-")] == '\0',
                 "has a malformed layer name");
   int layer = check_call(open_tree(shared_mount, name, OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC | AT_SYMLINK_NOFOLLOW),
                          "open a layer, which needs Linux 6.15");
-  if (job->user_namespace >= 0) {
-    set_mount_attributes(layer, (struct mount_attr){.attr_set = MOUNT_ATTR_IDMAP, .userns_fd = (uint64_t)job->user_namespace},
+  if (user_namespace >= 0) {
+    set_mount_attributes(layer, (struct mount_attr){.attr_set = MOUNT_ATTR_IDMAP, .userns_fd = (uint64_t)user_namespace},
                          "map the ids of a layer");
   }
   return layer;
+}
+
+static void add_layers(int context, const char names[][LAYER_NAME_BYTES], int user_namespace) {
+  for (int index = 0; index < MAX_LAYER_COUNT && names[index][0] != '\0'; index++) {
+    check_call(fsconfig(context, FSCONFIG_SET_FD, "lowerdir+", NULL, open_layer(names[index], user_namespace)), "add a layer");
+  }
 }
 
 static int create_overlay(const struct job_record *record, const struct job *job, int upper, int work, unsigned attributes) {
@@ -101,9 +107,7 @@ static int create_overlay(const struct job_record *record, const struct job *job
   }
   /* Otherwise each copy-up syncs its file, and each unmount the whole file system. */
   check_call(fsconfig(context, FSCONFIG_SET_FLAG, "volatile", NULL, 0), "set an option of overlayfs");
-  for (int index = 0; index < MAX_LAYER_COUNT && record->layers[index][0] != '\0'; index++) {
-    check_call(fsconfig(context, FSCONFIG_SET_FD, "lowerdir+", NULL, open_layer(record->layers[index], job)), "add a layer");
-  }
+  add_layers(context, record->layers, job->user_namespace);
   check_call(fsconfig(context, FSCONFIG_SET_FD, "upperdir", NULL, upper), "keep an overlay's files on its file system");
   check_call(fsconfig(context, FSCONFIG_SET_FD, "workdir", NULL, work), "keep an overlay's files on its file system");
   check_call(fsconfig(context, FSCONFIG_CMD_CREATE, NULL, NULL, 0), "create the overlay");
@@ -170,7 +174,7 @@ static void create_files(const struct request *request, const struct job *job, m
   files->upper = create_directory(files->directory, "upper", mode, &job->credentials);
   files->metadata = create_directory(files->upper, ".piton", 0755, &job->credentials);
   check_call(mkdirat(files->metadata, "mount", 0755), "create a directory");
-  write_file(files->metadata, "state", request->state, request->state_size, &job->credentials);
+  write_file(files->metadata, "state", request->data, request->data_size, &job->credentials);
 }
 
 void mount_overlay(int connection, const struct request *request, const struct job *job) {
@@ -182,7 +186,6 @@ void mount_overlay(int connection, const struct request *request, const struct j
   check_request(holds_ordinary_files(&file_system), "is on a type of file system that takes no mount");
   check_request(!(file_system.f_flags & ST_RDONLY), "is on a read-only file system");
   check_request(is_empty_directory(directory), "is not empty");
-  check_request(request->state_size <= MAX_STATE_BYTES, "has a malformed state");
   if (count_jobs() >= MAX_JOB_COUNT) exit_with_reply(REPLY_UNSUPPORTED, "the host has its limit of 4096 mounts");
 
   struct job_record record;
@@ -223,4 +226,20 @@ void unmount_overlay(int connection, const struct job *job) {
   /* The last reference pays for freeing the overlay's inodes, which the job need not wait for. */
   poll(&(struct pollfd){.fd = job->process, .events = POLLIN}, 1, JOB_EXIT_TIMEOUT_MILLISECONDS);
   _exit(REPLY_SUCCESS);
+}
+
+void read_ahead(int connection, const struct request *request) {
+  reply_connection = connection;
+  int root;
+  /* An overlay without an upper directory needs two layers. */
+  if (request->layers[1][0] == '\0') {
+    root = open_layer(request->layers[0], -1);
+  } else {
+    int context = check_call(fsopen("overlay", FSOPEN_CLOEXEC), "use overlayfs");
+    add_layers(context, request->layers, -1);
+    check_call(fsconfig(context, FSCONFIG_CMD_CREATE, NULL, NULL, 0), "create the overlay");
+    root = check_call(fsmount(context, FSMOUNT_CLOEXEC, MOUNT_ATTR_NOSUID | MOUNT_ATTR_NODEV), "mount the overlay");
+  }
+  read_paths(root, request->data, request->data_size);
+  exit_with_reply(REPLY_SUCCESS, "");
 }

@@ -79,7 +79,10 @@ void discard_entry(int parent, const char *name) { move_entry(parent, name, "tra
 /* A symlink is metadata, so it is durable once any later sync of the job's has committed the journal. */
 int write_job_record(int job_directory, const struct job_record *record) {
   char text[sizeof *record];
-  snprintf(text, sizeof text, "%s %s %s %s", record->saved_path, record->boot_id, record->layers[0], record->layers[1]);
+  char *end = text + sprintf(text, "%s %s", record->saved_path, record->boot_id);
+  for (int index = 0; index < MAX_LAYER_COUNT && record->layers[index][0] != '\0'; index++) {
+    end += sprintf(end, " %s", record->layers[index]);
+  }
   unlinkat(job_directory, "record", 0);
   return symlinkat(text, job_directory, "record");
 }
@@ -87,8 +90,15 @@ int write_job_record(int job_directory, const struct job_record *record) {
 bool read_job_record(int job_directory, struct job_record *record) {
   char text[sizeof *record] = "";
   *record = (struct job_record){0};
-  return readlinkat(job_directory, "record", text, sizeof text - 1) > 0 &&
-         sscanf(text, "%95s %36s %159s %159s", record->saved_path, record->boot_id, record->layers[0], record->layers[1]) >= 3;
+  int offset = 0, length;
+  if (readlinkat(job_directory, "record", text, sizeof text - 1) <= 0 ||
+      sscanf(text, "%95s %36s%n", record->saved_path, record->boot_id, &offset) != 2) {
+    return false;
+  }
+  for (int index = 0; index < MAX_LAYER_COUNT && sscanf(text + offset, "%159s%n", record->layers[index], &length) == 1; index++) {
+    offset += length;
+  }
+  return true;
 }
 
 void save_jobs(void) {

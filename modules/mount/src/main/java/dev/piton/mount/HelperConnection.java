@@ -21,13 +21,14 @@ final class HelperConnection implements AutoCloseable {
   static final int SERVE = 1;
   static final int MOUNT = 2;
   static final int UNMOUNT = 3;
+  static final int READ_AHEAD = 4;
+  static final int MAX_DATA_BYTES = 32 << 10;
   static final int NO_DESCRIPTOR = -1;
 
   private static final int PROTOCOL_VERSION = 1;
   private static final int LAYERS_OFFSET = 12;
   private static final int LAYER_NAME_BYTES = 160;
-  private static final int STATE_OFFSET = LAYERS_OFFSET + 2 * LAYER_NAME_BYTES;
-  private static final int REQUEST_BYTES = STATE_OFFSET + 1024;
+  private static final int DATA_OFFSET = LAYERS_OFFSET + LayerPlanner.MAX_LAYER_COUNT * LAYER_NAME_BYTES;
   private static final int MAX_REPLY_BYTES = 512;
   private static final int REPLY_SUCCESS = 0;
   private static final int REPLY_REFUSED = 1;
@@ -98,17 +99,17 @@ final class HelperConnection implements AutoCloseable {
    *
    * @throws MountException if the helper reports a failure
    */
-  Reply sendRequest(int type, List<View> layers, byte[] state, int descriptor) throws IOException {
+  Reply sendRequest(int type, List<View> layers, byte[] data, int descriptor) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
-      MemorySegment request = arena.allocate(REQUEST_BYTES, Integer.BYTES);
+      MemorySegment request = arena.allocate(DATA_OFFSET + data.length, Integer.BYTES);
       request.set(JAVA_INT, 0, PROTOCOL_VERSION);
       request.set(JAVA_INT, 4, type);
-      request.set(JAVA_INT, 8, state.length);
+      request.set(JAVA_INT, 8, data.length);
       for (int index = 0; index < layers.size(); index++) {
         request.setString(
             LAYERS_OFFSET + (long) index * LAYER_NAME_BYTES, layers.get(index).getName());
       }
-      MemorySegment.copy(state, 0, request, JAVA_BYTE, STATE_OFFSET, state.length);
+      MemorySegment.copy(data, 0, request, JAVA_BYTE, DATA_OFFSET, data.length);
       MemorySegment control = MemorySegment.NULL;
       if (descriptor != NO_DESCRIPTOR) {
         control = arena.allocate(CONTROL_BYTES, Long.BYTES);

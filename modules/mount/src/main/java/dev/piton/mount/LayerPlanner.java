@@ -3,31 +3,43 @@ package dev.piton.mount;
 import dev.piton.model.Changeset;
 import dev.piton.model.TreeId;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SequencedSet;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the layers of each mount: a delta view over a base that earlier jobs have used. The
- * kernel then has the base's directories cached, and asks only about those that differ. Any base
- * gives the right files. Thread-safe.
+ * Chooses the layers of each mount, so that all but the top one have served earlier jobs. The kernel
+ * then asks only about the directories in that one. Any choice gives the right files. Thread-safe.
+ *
+ * <p>The changesets that follow a base are numbered. Each is a delta from the one whose number has
+ * its last nonzero digit cleared, as in a Fenwick tree. So most deltas span a few changesets, and no
+ * mount has more deltas than the numbers have digits.
  */
 final class LayerPlanner {
-  /** At 40,000 merges a day, a base serves for 36 minutes. */
-  private static final long MAX_BASE_DISTANCE = 1000;
+  static final int MAX_LAYER_COUNT = 5;
 
-  private static final int MAX_BASE_COUNT = 4;
-  private static final int MAX_DELTA_COUNT = 16;
+  private static final int RADIX = 4;
 
-  private record Base(View view, long sequence) {}
+  /** {@link #RADIX} to the power of the deltas in one mount. */
+  private static final int CHANGESETS_PER_BASE = 256;
+
+  /** A changeset that is further from every other becomes a base. */
+  private static final long MAX_SEQUENCE_DISTANCE = 1000;
+
+  private static final int MAX_RETAINED_COUNT = 24;
+
+  /**
+   * @param number 0 for a base
+   * @param sequence for a draft, that of the layer that it follows
+   */
+  private record Layer(View view, @Nullable Layer below, int number, long sequence) {}
 
   private final Consumer<View> evictionListener;
 
-  // Each from the least to the most recently used.
-  private final List<Base> bases = new ArrayList<>();
-  private final SequencedSet<View> deltas = new LinkedHashSet<>();
+  /** From the least to the most recently used. */
+  private final SequencedMap<TreeId, Layer> layers = new LinkedHashMap<>();
 
   /** {@code evictionListener} gets each view that later mounts are unlikely to use. */
   LayerPlanner(Consumer<View> evictionListener) {
@@ -36,36 +48,50 @@ final class LayerPlanner {
 
   /** Returns the views from the top layer down. */
   synchronized List<View> planLayers(Changeset changeset) {
-    TreeId root = changeset.root();
-    Base base = findBase(changeset.sequence());
-    if (base == null && changeset.sequence() != null) {
-      base = new Base(new View(root, null), changeset.sequence());
+    Layer top = layers.get(changeset.root());
+    List<View> views = new ArrayList<>();
+    // A layer is used after those above it, and so outlives them.
+    for (Layer layer = top != null ? top : createLayer(changeset); layer != null; layer = layer.below()) {
+      views.add(layer.view());
+      layers.putLast(layer.view().tree(), layer);
     }
-    if (base != null) {
-      bases.remove(base);
-      bases.addLast(base);
-      if (bases.size() > MAX_BASE_COUNT) {
-        evictionListener.accept(bases.removeFirst().view());
-      }
-      if (base.view().tree().equals(root)) {
-        return List.of(base.view());
-      }
+    while (layers.size() > MAX_RETAINED_COUNT) {
+      evictionListener.accept(layers.pollFirstEntry().getValue().view());
     }
-    View top = new View(root, base == null ? null : base.view().tree());
-    deltas.addLast(top);
-    if (deltas.size() > MAX_DELTA_COUNT) {
-      evictionListener.accept(deltas.removeFirst());
-    }
-    return base == null ? List.of(top) : List.of(top, base.view());
+    return views;
   }
 
-  /** A draft has no sequence, and is most likely near the base that was used last. */
-  private @Nullable Base findBase(@Nullable Long sequence) {
-    for (Base base : bases.reversed()) {
-      if (sequence == null || Math.abs(sequence - base.sequence()) <= MAX_BASE_DISTANCE) {
-        return base;
+  private Layer createLayer(Changeset changeset) {
+    Long ownSequence = changeset.sequence();
+    Layer previous = findNearestLayer(ownSequence);
+    long sequence = ownSequence != null ? ownSequence : previous != null ? previous.sequence() : 0;
+    if (previous == null || previous.number() + 1 == CHANGESETS_PER_BASE) {
+      return new Layer(new View(changeset.root(), null), null, 0, sequence);
+    }
+    int number = previous.number() + 1;
+    int span = RADIX;
+    while (number % span == 0) {
+      span *= RADIX;
+    }
+    Layer below = previous;
+    while (below.number() > number - number % span && below.below() != null) {
+      below = below.below();
+    }
+    return new Layer(new View(changeset.root(), below.view().tree()), below, number, sequence);
+  }
+
+  /** A draft has no sequence, and is most likely near the newest changeset. */
+  private @Nullable Layer findNearestLayer(@Nullable Long sequence) {
+    Layer nearest = null;
+    long minDistance = sequence == null ? Long.MAX_VALUE : MAX_SEQUENCE_DISTANCE + 1;
+    for (Layer layer : layers.values()) {
+      long distance = sequence == null ? -layer.sequence() : Math.abs(sequence - layer.sequence());
+      // Among equals, a landed changeset has a lower number than the drafts that follow it.
+      if (distance < minDistance || (distance == minDistance && nearest != null && layer.number() < nearest.number())) {
+        nearest = layer;
+        minDistance = distance;
       }
     }
-    return null;
+    return nearest;
   }
 }

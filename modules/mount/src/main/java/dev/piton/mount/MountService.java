@@ -3,6 +3,9 @@ package dev.piton.mount;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import java.util.Map;
+import java.util.stream.Collectors;
+import dev.piton.model.RepositoryPath;
 import dev.piton.api.Deadline;
 import dev.piton.api.ObjectSource;
 import dev.piton.model.Changeset;
@@ -76,13 +79,29 @@ public final class MountService {
   public boolean mountChangeset(
       SocketChannel job,
       Changeset changeset,
-      List<TreeValue> expectedValues,
+      Map<RepositoryPath, TreeValue> expectedValues,
       byte[] workspaceState) {
     List<View> layers = planner.planLayers(changeset);
     getSource().prefetcher().startDifferenceFetch(changeset.root());
     HelperConnection.Reply reply = callHelper(HelperConnection.MOUNT, job, layers, workspaceState);
-    getSource().prefetcher().startFetch(expectedValues);
+    FuseSession current = session;
+    if (current != null && !expectedValues.isEmpty()) {
+      getSource()
+          .prefetcher()
+          .startPathFetch(expectedValues, List.of(current, layers.getLast()), paths -> readAhead(layers, paths));
+    }
     return !reply.isResumed();
+  }
+
+  /** Has the helper read {@code paths}, so that the job finds them in the kernel's caches. */
+  private void readAhead(List<View> layers, List<RepositoryPath> paths) {
+    if (System.getProperty("piton.mount.noahead") != null) return;
+    byte[] data = paths.stream().map(path -> path + "\0").collect(Collectors.joining()).getBytes(UTF_8);
+    try (HelperConnection connection = HelperConnection.connect(helperSocket)) {
+      var _ = connection.sendRequest(HelperConnection.READ_AHEAD, layers, data, HelperConnection.NO_DESCRIPTOR);
+    } catch (IOException | MountException e) {
+      LOG.debug("the mount helper did not read ahead: {}", e.getMessage());
+    }
   }
 
   /** Detaches the mount that the peer of {@code job} offers. Its files go with its last user. */

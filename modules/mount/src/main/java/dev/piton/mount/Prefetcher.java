@@ -1,5 +1,9 @@
 package dev.piton.mount;
 
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import dev.piton.model.RepositoryPath;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.piton.api.ObjectSource;
@@ -40,12 +44,6 @@ final class Prefetcher {
   /** What an object costs besides its bytes, in the cache and on the way there. */
   private static final long OBJECT_COST_BYTES = 2 << 10;
 
-  /** A larger directory is fetched in parts, which run in parallel and are remembered singly. */
-  private static final long MAX_FETCH_BYTES = 8 << 20;
-
-  /** Fetching more for one cause could evict the first objects before the job reads them. */
-  private static final long MAX_TOTAL_BYTES = 1 << 30;
-
   private static final long MAX_SIBLING_BYTES = 64 << 10;
   private static final int CHUNK_READAHEAD_COUNT = 8;
   private static final int THREAD_COUNT = 4;
@@ -54,23 +52,18 @@ final class Prefetcher {
   private static final Duration RETENTION = Duration.ofMinutes(5);
 
   private final ObjectSource objects;
-  private final Executor executor;
+  private final Executor executor = createExecutor();
   private final ReadHistory history = new ReadHistory();
   private final Cache<TreeId, Long> credits = createCache();
 
   private final Cache<TreeId, Boolean> seenRoots = createCache();
   private final AtomicReference<@Nullable TreeId> lastRoot = new AtomicReference<>();
 
-  /** The trees and files that were fetched lately, or will be soon. */
-  private final Cache<ObjectId, Boolean> claims = createCache();
+  /** The trees, chunks and paths that were fetched lately, or will be soon. */
+  private final Cache<Object, Boolean> claims = createCache();
 
   Prefetcher(ObjectSource objects) {
-    this(objects, createExecutor());
-  }
-
-  Prefetcher(ObjectSource objects, Executor executor) {
     this.objects = objects;
-    this.executor = executor;
   }
 
   private static Executor createExecutor() {
@@ -99,11 +92,29 @@ final class Prefetcher {
     return value.sizeBytes() + OBJECT_COST_BYTES * value.fileCount();
   }
 
-  /** Starts to fetch all of {@code values}, in their order. */
-  void startFetch(List<TreeValue> values) {
-    if (!values.isEmpty()) {
-      startTask(() -> splitFetch(values));
-    }
+  /**
+   * Starts to fetch {@code values} in their order, and passes the paths of each batch that has arrived
+   * to {@code listener}. A path that was fetched lately for an equal {@code scope} is left out.
+   */
+  void startPathFetch(Map<RepositoryPath, TreeValue> values, Object scope, Consumer<List<RepositoryPath>> listener) {
+    List<FetchBatch.Item> items = new ArrayList<>();
+    values.forEach((path, value) -> items.add(new FetchBatch.Item(path, value)));
+    startBatches(items, item -> tryClaim(List.of(scope, item.path())), listener);
+  }
+
+  private void startBatches(
+      List<FetchBatch.Item> items, Predicate<FetchBatch.Item> claim, Consumer<List<RepositoryPath>> listener) {
+    startTask(() ->
+        FetchBatch.splitItems(
+            objects,
+            items,
+            claim,
+            batch ->
+                executor.execute(() -> {
+                  if (fetchWants(batch.wants)) {
+                    listener.accept(batch.paths);
+                  }
+                })));
   }
 
   void recordRead(Node node) {
@@ -139,11 +150,19 @@ final class Prefetcher {
         covered = above;
       }
     }
-    if (covered != null && covered.sizeBytes() > MISS_CREDIT_BYTES) {
-      startFetch(List.of(new TreeValue.Directory(covered.getTree(), 0, covered.sizeBytes())));
-    } else if (covered != null && claimObject(covered.getTree())) {
-      fetchWants(List.of(createWalk(covered.getTree())));
-      return;
+    if (covered != null && tryClaim(covered.getTree())) {
+      if (covered.sizeBytes() <= MISS_CREDIT_BYTES) {
+        fetchWants(List.of(new Want.Walk(covered.getTree(), PathSelection.ALL, Want.Depth.CONTENT)));
+        return;
+      }
+      TreeValue value = new TreeValue.Directory(covered.getTree(), 0, covered.sizeBytes());
+      startBatches(
+          List.of(new FetchBatch.Item(RepositoryPath.ROOT, value)),
+          item ->
+              item.value().equals(value)
+                  || !(item.value() instanceof TreeValue.Directory part)
+                  || tryClaim(part.id()),
+          _ -> {});
     }
     if (request.opcode() == FuseRequest.READ && node.secondContent() != null) {
       startChunkReadahead(node.getBlob(), request.getOffset());
@@ -169,81 +188,37 @@ final class Prefetcher {
           chunks.stream()
               .skip(offset / Manifest.CHUNK_BYTES + 1)
               .limit(CHUNK_READAHEAD_COUNT)
-              .filter(this::claimObject)
+              .filter(this::tryClaim)
               .<Want>map(Want.Single::new)
               .toList());
     });
   }
 
-  /** Starts fetches of about {@link #MAX_FETCH_BYTES} for whatever no other fetch has claimed. */
-  private void splitFetch(List<TreeValue> values) {
-    Deque<TreeValue> pending = new ArrayDeque<>(values);
-    List<Want> wants = new ArrayList<>();
-    long batchBytes = 0;
-    for (long totalBytes = 0; !pending.isEmpty() && totalBytes < MAX_TOTAL_BYTES; ) {
-      TreeValue value = pending.removeFirst();
-      int wantCount = wants.size();
-      switch (value) {
-        case TreeValue.Directory directory when claimObject(directory.id()) -> {
-          if (estimateCost(directory) <= MAX_FETCH_BYTES) {
-            wants.add(createWalk(directory.id()));
-          } else {
-            objects
-                .readTree(directory.id())
-                .members()
-                .reversed()
-                .forEach(member -> pending.addFirst(member.value()));
-          }
-        }
-        // A large file has its own readahead.
-        case TreeValue.File file -> wants.add(new Want.Single(file.blob().getFirstObject()));
-        default -> {}
-      }
-      if (wants.size() > wantCount) {
-        long costBytes = Math.min(estimateCost(value), MAX_FETCH_BYTES);
-        batchBytes += costBytes;
-        totalBytes += costBytes;
-      }
-      if (batchBytes >= MAX_FETCH_BYTES) {
-        startWants(wants);
-        batchBytes = 0;
-      }
-    }
-    startWants(wants);
+  private boolean tryClaim(Object key) {
+    return claims.asMap().putIfAbsent(key, true) == null;
   }
 
-  private void startWants(List<Want> wants) {
-    List<Want> batch = List.copyOf(wants);
-    wants.clear();
-    startTask(() -> fetchWants(batch));
-  }
-
-  private boolean claimObject(ObjectId id) {
-    return claims.asMap().putIfAbsent(id, true) == null;
-  }
-
-  private static Want createWalk(TreeId tree) {
-    return new Want.Walk(tree, PathSelection.ALL, Want.Depth.CONTENT);
-  }
-
-  private void fetchWants(List<Want> wants) {
-    try {
+  private boolean fetchWants(List<Want> wants) {
+    return tryRun(() -> {
       if (!wants.isEmpty()) {
         objects.fetch(wants, _ -> {});
       }
+    });
+  }
+
+  /** For a short task, which must not wait behind the batches. */
+  private void startTask(Runnable task) {
+    Thread.startVirtualThread(() -> tryRun(task));
+  }
+
+  private boolean tryRun(Runnable task) {
+    try {
+      task.run();
+      return true;
     } catch (PitonException _) {
       // The read that needs one of these objects loads it, and reports a failure.
       claims.invalidateAll();
+      return false;
     }
-  }
-
-  private void startTask(Runnable task) {
-    executor.execute(() -> {
-      try {
-        task.run();
-      } catch (PitonException _) {
-        claims.invalidateAll();
-      }
-    });
   }
 }

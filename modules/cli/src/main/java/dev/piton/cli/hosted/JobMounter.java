@@ -1,5 +1,6 @@
 package dev.piton.cli.hosted;
 
+import dev.piton.model.RepositoryPath;
 import dev.piton.cli.framework.CommandException;
 import dev.piton.cli.framework.ExitCode;
 import dev.piton.cli.framework.HostedJob;
@@ -10,14 +11,14 @@ import dev.piton.mount.MountException;
 import dev.piton.mount.MountService;
 import dev.piton.workspace.mount.Mounter;
 import java.nio.channels.SocketChannel;
-import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Mounts for the process at the other end of {@code socket}, whose target is {@code directory}. */
 record JobMounter(MountService service, SocketChannel socket, String directory, HostedJob job)
     implements Mounter {
   @Override
-  public boolean attachMount(Changeset changeset, List<TreeValue> expectedValues, byte[] state) {
+  public boolean attachMount(Changeset changeset, Map<RepositoryPath, TreeValue> expectedValues, byte[] state) {
     try {
       return service.mountChangeset(socket, changeset, expectedValues, state);
     } catch (MountException e) {

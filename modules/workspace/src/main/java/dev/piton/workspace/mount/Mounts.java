@@ -2,6 +2,8 @@ package dev.piton.workspace.mount;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Map;
+import java.util.LinkedHashMap;
 import dev.piton.api.PrefetchedTrees;
 import dev.piton.api.Repository;
 import dev.piton.api.Revision;
@@ -36,8 +38,8 @@ public final class Mounts {
     ChangesetId id = announcedId != null ? announcedId : revision.resolveId(repository);
     PrefetchedTrees trees = PrefetchedTrees.fetchPaths(repository, id, expectedPaths);
     Changeset changeset = trees.readChangeset(id);
-    List<TreeValue> expectedValues =
-        expectedPaths.stream().map(path -> trees.requireValue(id, path)).toList();
+    Map<RepositoryPath, TreeValue> expectedValues = new LinkedHashMap<>();
+    expectedPaths.forEach(path -> expectedValues.put(path, trees.requireValue(id, path)));
     Base base = new Base(id, changeset.sequence());
     byte[] state =
         WorkspaceState.of(base, List.of(RepositoryPath.ROOT), WorkspaceState.createGeneration())
