@@ -147,6 +147,21 @@ class MountTest {
   }
 
   @Test
+  void namedPathsReachTheKernelWithoutBeingRead() {
+    Map<String, String> files = new HashMap<>();
+    for (int index = 0; index < 300; index++) {
+      files.put("named/%d/%d".formatted(index % 2, index), "named" + index + "\n");
+    }
+    cluster.getApi(cluster.getNodes("region").getFirst()).landFiles("Add files", files);
+    double requestCount = cluster.getApi().readMetric("mount_requests_total");
+    job.runScript("piton mount src named");
+    Polling.waitUntil(
+        "a read of each file",
+        () -> cluster.getApi().readMetric("mount_requests_total") >= requestCount + files.size());
+    assertThat(job.runScript("cat src/named/*/* | sort -u | wc -l")).isEqualTo("300");
+  }
+
+  @Test
   void mountFetchesNewVersionsOfWhatEarlierJobsRead() {
     HttpApi region = cluster.getApi(cluster.getNodes("region").getFirst());
     region.landFiles("Add a file", Map.of("earlier/a/b/file", "old"));
