@@ -46,6 +46,7 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 ## Mounts
 
 - [The layers of a mount, and its node table](mount-layers.md)
+- [Fetching ahead for mounts](mount-prefetch.md)
 - [The privileged helper](mount-helper.md)
 - [A mount as a workspace](mount-workspace.md)
 

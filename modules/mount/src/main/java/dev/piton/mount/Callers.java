@@ -6,7 +6,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** Inspects the threads that wait for a reply, which no signal frees once their request was read. */
+/**
+ * Inspects the threads that wait for a reply, which no signal frees once their request was read.
+ */
 final class Callers {
   private static final String PENDING_SIGNALS_FIELD = "SigPnd:";
   private static final int SIGKILL = 9;
@@ -18,7 +20,8 @@ final class Callers {
     try {
       return Files.readAllLines(Path.of("/proc/" + threadId + "/status"), ISO_8859_1).stream()
           .filter(line -> line.startsWith(PENDING_SIGNALS_FIELD))
-          .map(line -> Long.parseUnsignedLong(line.substring(PENDING_SIGNALS_FIELD.length()).strip(), 16))
+          .map(line ->
+              Long.parseUnsignedLong(line.substring(PENDING_SIGNALS_FIELD.length()).strip(), 16))
           .anyMatch(signals -> (signals & 1L << (SIGKILL - 1)) != 0);
     } catch (IOException _) {
       return false;

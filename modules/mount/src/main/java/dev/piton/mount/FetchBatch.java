@@ -29,7 +29,8 @@ final class FetchBatch {
   private int pathBytes;
 
   /** Divides {@code items} in their order, and leaves out the parts that {@code claim} rejects. */
-  static void splitItems(TreeSource trees, List<Item> items, Predicate<Item> claim, Consumer<FetchBatch> output) {
+  static void splitItems(
+      TreeSource trees, List<Item> items, Predicate<Item> claim, Consumer<FetchBatch> output) {
     Deque<Item> pending = new ArrayDeque<>(items);
     FetchBatch batch = new FetchBatch();
     for (long totalBytes = 0; !pending.isEmpty() && totalBytes < MAX_TOTAL_BYTES; ) {
@@ -56,14 +57,16 @@ final class FetchBatch {
   private static Item createItem(RepositoryPath parent, Tree.Member member) {
     return switch (member) {
       case Tree.Entry entry -> new Item(parent.resolve(entry.name()), entry.value());
-      case Tree.Shard shard -> new Item(parent, new TreeValue.Directory(shard.value().id(), 0, MAX_COST_BYTES + 1));
+      case Tree.Shard shard ->
+          new Item(parent, new TreeValue.Directory(shard.value().id(), 0, MAX_COST_BYTES + 1));
     };
   }
 
   /** Returns whether the batch is full. Of a large file, only the manifest is fetched. */
   private boolean addItem(Item item, long itemBytes) {
     switch (item.value()) {
-      case TreeValue.Directory directory -> wants.add(new Want.Walk(directory.id(), PathSelection.ALL, Want.Depth.CONTENT));
+      case TreeValue.Directory directory ->
+          wants.add(new Want.Walk(directory.id(), PathSelection.ALL, Want.Depth.CONTENT));
       case TreeValue.File file -> wants.add(new Want.Single(file.blob().getFirstObject()));
       case TreeValue.Submodule _ -> {}
     }

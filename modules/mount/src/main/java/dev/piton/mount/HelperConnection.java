@@ -28,7 +28,8 @@ final class HelperConnection implements AutoCloseable {
   private static final int PROTOCOL_VERSION = 1;
   private static final int LAYERS_OFFSET = 12;
   private static final int LAYER_NAME_BYTES = 160;
-  private static final int DATA_OFFSET = LAYERS_OFFSET + LayerPlanner.MAX_LAYER_COUNT * LAYER_NAME_BYTES;
+  private static final int DATA_OFFSET =
+      LAYERS_OFFSET + LayerPlanner.MAX_LAYER_COUNT * LAYER_NAME_BYTES;
   private static final int MAX_REPLY_BYTES = 512;
   private static final int REPLY_SUCCESS = 0;
   private static final int REPLY_REFUSED = 1;

@@ -10,12 +10,13 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the layers of each mount, so that all but the top one have served earlier jobs. The kernel
- * then asks only about the directories in that one. Any choice gives the right files. Thread-safe.
+ * Chooses the layers of each mount, so that all but the top one have served earlier jobs. The
+ * kernel then asks only about the directories in that one. Any choice gives the right files.
+ * Thread-safe.
  *
  * <p>The changesets that follow a base are numbered. Each is a delta from the one whose number has
- * its last nonzero digit cleared, as in a Fenwick tree. So most deltas span a few changesets, and no
- * mount has more deltas than the numbers have digits.
+ * its last nonzero digit cleared, as in a Fenwick tree. So most deltas span a few changesets, and
+ * no mount has more deltas than the numbers have digits.
  */
 final class LayerPlanner {
   static final int MAX_LAYER_COUNT = 5;
@@ -51,7 +52,9 @@ final class LayerPlanner {
     Layer top = layers.get(changeset.root());
     List<View> views = new ArrayList<>();
     // A layer is used after those above it, and so outlives them.
-    for (Layer layer = top != null ? top : createLayer(changeset); layer != null; layer = layer.below()) {
+    for (Layer layer = top != null ? top : createLayer(changeset);
+        layer != null;
+        layer = layer.below()) {
       views.add(layer.view());
       layers.putLast(layer.view().tree(), layer);
     }
@@ -87,7 +90,8 @@ final class LayerPlanner {
     for (Layer layer : layers.values()) {
       long distance = sequence == null ? -layer.sequence() : Math.abs(sequence - layer.sequence());
       // Among equals, a landed changeset has a lower number than the drafts that follow it.
-      if (distance < minDistance || (distance == minDistance && nearest != null && layer.number() < nearest.number())) {
+      if (distance < minDistance
+          || (distance == minDistance && nearest != null && layer.number() < nearest.number())) {
         nearest = layer;
         minDistance = distance;
       }

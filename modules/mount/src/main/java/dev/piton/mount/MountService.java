@@ -3,12 +3,10 @@ package dev.piton.mount;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import java.util.Map;
-import java.util.stream.Collectors;
-import dev.piton.model.RepositoryPath;
 import dev.piton.api.Deadline;
 import dev.piton.api.ObjectSource;
 import dev.piton.model.Changeset;
+import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeValue;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -18,10 +16,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -88,17 +88,22 @@ public final class MountService {
     if (current != null && !expectedValues.isEmpty()) {
       getSource()
           .prefetcher()
-          .startPathFetch(expectedValues, List.of(current, layers.getLast()), paths -> readAhead(layers, paths));
+          .startPathFetch(
+              expectedValues,
+              List.of(current, layers.getLast()),
+              paths -> readAhead(layers, paths));
     }
     return !reply.isResumed();
   }
 
   /** Has the helper read {@code paths}, so that the job finds them in the kernel's caches. */
   private void readAhead(List<View> layers, List<RepositoryPath> paths) {
-    if (System.getProperty("piton.mount.noahead") != null) return;
-    byte[] data = paths.stream().map(path -> path + "\0").collect(Collectors.joining()).getBytes(UTF_8);
+    byte[] data =
+        paths.stream().map(path -> path + "\0").collect(Collectors.joining()).getBytes(UTF_8);
     try (HelperConnection connection = HelperConnection.connect(helperSocket)) {
-      var _ = connection.sendRequest(HelperConnection.READ_AHEAD, layers, data, HelperConnection.NO_DESCRIPTOR);
+      var _ =
+          connection.sendRequest(
+              HelperConnection.READ_AHEAD, layers, data, HelperConnection.NO_DESCRIPTOR);
     } catch (IOException | MountException e) {
       LOG.debug("the mount helper did not read ahead: {}", e.getMessage());
     }

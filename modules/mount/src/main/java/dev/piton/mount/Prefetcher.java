@@ -1,9 +1,5 @@
 package dev.piton.mount;
 
-import java.util.Map;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
-import dev.piton.model.RepositoryPath;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.piton.api.ObjectSource;
@@ -11,22 +7,23 @@ import dev.piton.api.Want;
 import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
 import dev.piton.model.Manifest;
-import dev.piton.model.ObjectId;
 import dev.piton.model.PathSelection;
 import dev.piton.model.PitonException;
+import dev.piton.model.RepositoryPath;
 import dev.piton.model.Tree;
 import dev.piton.model.TreeId;
 import dev.piton.model.TreeValue;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,17 +90,23 @@ final class Prefetcher {
   }
 
   /**
-   * Starts to fetch {@code values} in their order, and passes the paths of each batch that has arrived
-   * to {@code listener}. A path that was fetched lately for an equal {@code scope} is left out.
+   * Starts to fetch {@code values} in their order, and passes the paths of each batch that has
+   * arrived to {@code listener}. A path that was fetched lately for an equal {@code scope} is left
+   * out.
    */
-  void startPathFetch(Map<RepositoryPath, TreeValue> values, Object scope, Consumer<List<RepositoryPath>> listener) {
+  void startPathFetch(
+      Map<RepositoryPath, TreeValue> values,
+      Object scope,
+      Consumer<List<RepositoryPath>> listener) {
     List<FetchBatch.Item> items = new ArrayList<>();
     values.forEach((path, value) -> items.add(new FetchBatch.Item(path, value)));
     startBatches(items, item -> tryClaim(List.of(scope, item.path())), listener);
   }
 
   private void startBatches(
-      List<FetchBatch.Item> items, Predicate<FetchBatch.Item> claim, Consumer<List<RepositoryPath>> listener) {
+      List<FetchBatch.Item> items,
+      Predicate<FetchBatch.Item> claim,
+      Consumer<List<RepositoryPath>> listener) {
     startTask(() ->
         FetchBatch.splitItems(
             objects,
@@ -152,7 +155,8 @@ final class Prefetcher {
     }
     if (covered != null && tryClaim(covered.getTree())) {
       if (covered.sizeBytes() <= MISS_CREDIT_BYTES) {
-        fetchWants(List.of(new Want.Walk(covered.getTree(), PathSelection.ALL, Want.Depth.CONTENT)));
+        fetchWants(
+            List.of(new Want.Walk(covered.getTree(), PathSelection.ALL, Want.Depth.CONTENT)));
         return;
       }
       TreeValue value = new TreeValue.Directory(covered.getTree(), 0, covered.sizeBytes());

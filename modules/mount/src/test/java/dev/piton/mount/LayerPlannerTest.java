@@ -22,11 +22,17 @@ class LayerPlannerTest {
     TreeId root = new TreeId(Digest.compute(content.getBytes(UTF_8)));
     List<View> views =
         planner.planLayers(
-            new Changeset(Changeset.GENESIS_ID, sequence, root, Changeset.GENESIS.description(), FileList.EMPTY));
+            new Changeset(
+                Changeset.GENESIS_ID,
+                sequence,
+                root,
+                Changeset.GENESIS.description(),
+                FileList.EMPTY));
     assertThat(views).hasSizeBetween(1, LayerPlanner.MAX_LAYER_COUNT).doesNotHaveDuplicates();
     assertThat(views.getFirst().tree()).isEqualTo(root);
     for (int index = 0; index < views.size(); index++) {
-      assertThat(views.get(index).base()).isEqualTo(index + 1 < views.size() ? views.get(index + 1).tree() : null);
+      assertThat(views.get(index).base())
+          .isEqualTo(index + 1 < views.size() ? views.get(index + 1).tree() : null);
     }
     assertThat(cachedViews.containsAll(views.subList(1, views.size()))).isTrue();
     cachedViews.add(views.getFirst());
@@ -49,7 +55,8 @@ class LayerPlannerTest {
     long tip = 10_000;
     for (int step = 0; step < 20_000; step++) {
       int kind = random.nextInt(10);
-      long sequence = kind == 0 ? random.nextLong(tip) : kind < 4 ? tip - random.nextInt(20) : ++tip;
+      long sequence =
+          kind == 0 ? random.nextLong(tip) : kind < 4 ? tip - random.nextInt(20) : ++tip;
       // A revert repeats an earlier tree.
       planAndCheck(kind == 9 ? null : sequence, "tree" + (kind == 8 ? sequence - 3 : sequence));
     }

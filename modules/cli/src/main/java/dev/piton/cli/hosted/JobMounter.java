@@ -1,11 +1,11 @@
 package dev.piton.cli.hosted;
 
-import dev.piton.model.RepositoryPath;
 import dev.piton.cli.framework.CommandException;
 import dev.piton.cli.framework.ExitCode;
 import dev.piton.cli.framework.HostedJob;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
+import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeValue;
 import dev.piton.mount.MountException;
 import dev.piton.mount.MountService;
@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 record JobMounter(MountService service, SocketChannel socket, String directory, HostedJob job)
     implements Mounter {
   @Override
-  public boolean attachMount(Changeset changeset, Map<RepositoryPath, TreeValue> expectedValues, byte[] state) {
+  public boolean attachMount(
+      Changeset changeset, Map<RepositoryPath, TreeValue> expectedValues, byte[] state) {
     try {
       return service.mountChangeset(socket, changeset, expectedValues, state);
     } catch (MountException e) {

@@ -115,7 +115,9 @@ class MountFaultsTest {
             "cached",
             "outage/large",
             "x".repeat(3 << 20),
-            "killed/a/file", "other text", "unread/a/file",
+            "killed/a/file",
+            "other text",
+            "unread/a/file",
             "text"));
     job.runScript("piton mount src; piton cat outage/cached; ls src/outage/cached");
     double missCount = cluster.getApi().readMetric("mount_misses_total");
@@ -125,9 +127,14 @@ class MountFaultsTest {
       Polling.waitUntil(
           "both misses", () -> cluster.getApi().readMetric("mount_misses_total") >= missCount + 2);
       assertThat(job.runScript("cat src/outage/cached")).isEqualTo("cached");
-      assertThat(job.createCommand("timeout --foreground --signal=KILL 0.5 stat src/killed/a/file").run().exitCode())
+      assertThat(
+              job.createCommand("timeout --foreground --signal=KILL 0.5 stat src/killed/a/file")
+                  .run()
+                  .exitCode())
           .isEqualTo(137);
-      assertThat(lookup.getHandle().isAlive()).as("the killed process exited before the earlier miss").isTrue();
+      assertThat(lookup.getHandle().isAlive())
+          .as("the killed process exited before the earlier miss")
+          .isTrue();
       assertThat(lookup.waitForExit().stderr()).contains("Input/output error");
       assertThat(read.waitForExit().stderr()).contains("Input/output error");
       assertThat(read.readStdout()).isEmpty();

@@ -1,8 +1,8 @@
 package dev.piton.workspace.mount;
 
-import dev.piton.model.RepositoryPath;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
+import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeValue;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +13,8 @@ public interface Mounter {
    * {@code expectedValues} are fetched ahead, and {@code state} becomes {@code .piton/state}.
    * Returns false if the mount that the directory had before a reboot is attached instead.
    */
-  boolean attachMount(Changeset changeset, Map<RepositoryPath, TreeValue> expectedValues, byte[] state);
+  boolean attachMount(
+      Changeset changeset, Map<RepositoryPath, TreeValue> expectedValues, byte[] state);
 
   void detachMount();
 

@@ -2,8 +2,6 @@ package dev.piton.workspace.mount;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Map;
-import java.util.LinkedHashMap;
 import dev.piton.api.PrefetchedTrees;
 import dev.piton.api.Repository;
 import dev.piton.api.Revision;
@@ -18,7 +16,9 @@ import dev.piton.workspace.state.LockedWorkspace;
 import dev.piton.workspace.state.WorkspaceException;
 import dev.piton.workspace.state.WorkspaceState;
 import java.io.IOException;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
