@@ -32,6 +32,7 @@ sum to 3,280 s on 6 JVMs, and the longest takes 309 s. They now get 8 JVMs.
 
 - **One reactor with `--threads`** was the obvious form, but Maven orders tests as it orders compilation. The system tests would still have waited for the chain from `model` to `cli`.
 - **`surefire:test` alone** cannot resolve the other modules: Maven 3.8 offers a module's classes only after that session has run its `compile` phase.
+- Packaging first followed the lint in the same copy. On an overloaded machine the lint took 981 s and that pair became the critical path, so each has its own copy.
 - Below 8 cores the phases run in turn.
 
 The time that this freed goes to `RollingUpgradeTest`, the first test that can fail with two releases running. Building 0.6.0 for it takes 15 s beside the other phases.
