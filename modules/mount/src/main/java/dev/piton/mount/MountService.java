@@ -232,6 +232,8 @@ public final class MountService {
   private synchronized void endSession(FuseSession ended) {
     if (ended.equals(session)) {
       session = null;
+      // The next connection has none of these views cached.
+      planner = new LayerPlanner(this::dropView);
     }
   }
 
