@@ -29,6 +29,11 @@ Nothing in the trace knows about landed drafts any more. A lower draft's new fil
 | Record the replaced paths themselves | Not built. It is exact, but every rebase would have to carry and map the list. With the flag, the doubtful cases conflict |
 | Follow a rename over a file that was then undone by hand | The rule for it had no inverse. It is a conflict now, unless the replaced file is unchanged |
 
+A squash and an amendment record `collision` too: a rename and a new file at its path would otherwise look like a copy and an edit.
+
+In the end, 20,000 further seeds of each of the workloads `FILES`, `OVERWRITES` and amendments gave no wrong result. Two amendment scenarios, seeds 10883 and 20088, conflict
+although the model merges them, so `AmendmentPropertyTest` fails with that many seeds.
+
 ## Stacks
 
 A rebase stops at the first conflicting draft. Each draft is applied to the staged result of the one below by `AppliedChange`, the same operation as for a revert.
