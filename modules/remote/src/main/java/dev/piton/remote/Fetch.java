@@ -39,8 +39,10 @@ final class Fetch {
     this.namespace = namespace;
     this.request = request;
     this.response = response;
-    this.wants = namespace.resolveWants(request);
-    this.haves = namespace.findHaves(request.getHaves(), request.hasOption("wait-for-done"));
+    this.wants = computeWithMemory(() -> namespace.resolveWants(request));
+    this.haves =
+        computeWithMemory(
+            () -> namespace.findHaves(request.getHaves(), request.hasOption("wait-for-done")));
   }
 
   /**
@@ -89,6 +91,8 @@ final class Fetch {
     PacketWriter writer = response.getWriter();
     CommitSelection selectedCommits = selectCommits();
     response.beginPack(hasSideBand);
+    // Git does not repeat a request that was shed.
+    RequestContext.getCurrent().setHeartbeatSender(() -> hasSideBand && trySendKeepAlive());
     try {
       ObjectSelection selection =
           computeWithMemory(() -> {
@@ -98,9 +102,12 @@ final class Fetch {
             // A wanted tree is walked whole, so it precedes any comparison with a base.
             result.addWantedObjects(wants.otherObjects(), wants.filter());
             result.addCommitContents(selectedCommits, wants.filter(), wants.hint());
+            result.finishSelection();
             return result;
           });
       response.reserveMemory(PackSender.BUFFER_BYTES + selection.getContentBytes());
+      // Admission may now wait within a write, where no other packet can start.
+      RequestContext.getCurrent().setHeartbeatSender(() -> false);
       PackSender.sendPack(
           objects,
           selection,
@@ -122,6 +129,15 @@ final class Fetch {
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
+    }
+  }
+
+  private boolean trySendKeepAlive() {
+    try {
+      response.getWriter().sendKeepAlive();
+      return true;
+    } catch (IOException _) {
+      return false;
     }
   }
 

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.regex.Matcher;
@@ -51,7 +52,9 @@ final class RepositoryNamespace implements Namespace {
   public List<Ref> listRefs(List<String> prefixes) {
     List<Ref> refs = new ArrayList<>();
     if (Namespace.isListed(HEAD, prefixes) || Namespace.isListed(MAIN, prefixes)) {
-      refs.addAll(Namespace.listMainRefs(readMainId(), prefixes));
+      Optional<GitId> id =
+          RequestContext.getCurrent().computeWithMemory(() -> Optional.ofNullable(readMainId()));
+      refs.addAll(Namespace.listMainRefs(id.orElse(null), prefixes));
     }
     for (String prefix : prefixes.stream().distinct().toList()) {
       Matcher draft = DRAFT_REF.matcher(prefix);

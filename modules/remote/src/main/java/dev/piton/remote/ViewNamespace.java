@@ -7,6 +7,7 @@ import dev.piton.api.Blobs;
 import dev.piton.api.GitObject;
 import dev.piton.api.MainRequest;
 import dev.piton.api.Repository;
+import dev.piton.api.RequestContext;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.FileMode;
@@ -49,7 +50,8 @@ final class ViewNamespace implements Namespace {
   @Override
   public List<Ref> listRefs(List<String> prefixes) {
     return Namespace.isListed(HEAD, prefixes) || Namespace.isListed(MAIN, prefixes)
-        ? Namespace.listMainRefs(buildCurrentView().getId(), prefixes)
+        ? Namespace.listMainRefs(
+            RequestContext.getCurrent().computeWithMemory(this::buildCurrentView).getId(), prefixes)
         : List.of();
   }
 

@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 /** The commits that one request has loaded. It reads main in pages. Not thread-safe. */
 final class CommitGraph {
   private static final int NODE_HEAP_BYTES = 500;
-  private static final int LARGE_COMMIT_COUNT = 50_000;
   private static final int FIRST_PAGE_SIZE = 128;
 
   private final GitObjects objects;
@@ -115,7 +114,7 @@ final class CommitGraph {
     RequestContext context = RequestContext.getCurrent();
     context.restartDeadline();
     context.checkDeadline();
-    if (nodes.size() > LARGE_COMMIT_COUNT) {
+    if (heapBytes > ObjectSelection.LARGE_PLAN_BYTES) {
       context.expectResponseBytes(Long.MAX_VALUE);
     }
     context.holdMemory(heapBytes);

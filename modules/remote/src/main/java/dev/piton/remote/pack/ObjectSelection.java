@@ -24,6 +24,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,9 +36,11 @@ import org.jspecify.annotations.Nullable;
  * parents before children, so a base has always been visited before the trees that rely on it.
  */
 public final class ObjectSelection {
+  /** A request with a larger plan takes the slots and the memory of large responses. */
+  static final long LARGE_PLAN_BYTES = 2 << 20;
+
   private static final int BATCH_COMMIT_COUNT = 256;
   private static final int PLAN_HEAP_BYTES = 200;
-  private static final int LARGE_TREE_COUNT = 20_000;
 
   private static final int BLOB_HEAP_BYTES = 110;
 
@@ -82,7 +86,7 @@ public final class ObjectSelection {
   private final List<CommitNode> commits;
   private final List<TreePlan> treePlans = new ArrayList<>();
   private final List<GitObject> looseObjects = new ArrayList<>();
-  private long fixedBytes;
+  private final long commitBytes;
   private long objectCount;
   private long contentBytes;
   private long keptBytes;
@@ -93,7 +97,7 @@ public final class ObjectSelection {
     this.batches = new TreeBatches(objects, this::recordProgress);
     this.progressListener = progressListener;
     this.commits = selection.listSentCommits();
-    this.fixedBytes = selection.getHeapBytes();
+    this.commitBytes = selection.getHeapBytes();
     this.objectCount = commits.size();
   }
 
@@ -111,7 +115,6 @@ public final class ObjectSelection {
           .filter(Objects::nonNull)
           .findFirst()
           .ifPresent(root -> objects.prefetchPaths(root, hint, true));
-      fixedBytes += objects.getPrefetchedBytes();
       for (CommitNode want : selection.listSentWants()) {
         addRoot(want, selection.findBestHave(), hint, ObjectFilter.NONE);
       }
@@ -146,6 +149,26 @@ public final class ObjectSelection {
       }
     }
     runVisits();
+  }
+
+  /** Charges all that sending needs, since a pack cannot wait for memory once it has begun. */
+  public void finishSelection() {
+    Deque<Integer> indexes =
+        IntStream.range(0, treePlans.size())
+            .filter(index ->
+                keptBytes < objects.getMaxKeptBytes() && treePlans.get(index).kept() == null)
+            .boxed()
+            .collect(Collectors.toCollection(ArrayDeque::new));
+    while (!indexes.isEmpty() && keptBytes < objects.getMaxKeptBytes()) {
+      TreeBatches.Batch<Integer> batch =
+          batches.loadBatch(indexes, index -> List.of(treePlans.get(index).tree()));
+      for (int index : batch.items()) {
+        indexes.removeFirst();
+        TreePlan plan = treePlans.get(index);
+        treePlans.set(index, keepParts(plan, requireNonNull(batch.trees().get(plan.tree().id()))));
+      }
+    }
+    recordProgress(keptBytes < objects.getMaxKeptBytes() ? 0 : TreeBatches.MAX_BATCH_BYTES);
   }
 
   private void addRoot(
@@ -232,20 +255,22 @@ public final class ObjectSelection {
       }
     }
     if (visit.isSent() || !blobs.isEmpty()) {
-      addPlan(new TreePlan(tree.ref(), visit.isSent(), blobs.isEmpty() ? null : blobs, null), tree);
+      TreePlan plan =
+          new TreePlan(tree.ref(), visit.isSent(), blobs.isEmpty() ? null : blobs, null);
+      treePlans.add(keepParts(plan, tree));
     }
   }
 
-  private void addPlan(TreePlan plan, GitTree tree) {
+  /** Returns {@code plan} itself once the limit is reached. */
+  private TreePlan keepParts(TreePlan plan, GitTree tree) {
     if (keptBytes >= objects.getMaxKeptBytes()) {
-      treePlans.add(plan);
-      return;
+      return plan;
     }
     Parts parts = plan.extractParts(tree);
     keptBytes +=
         (parts.content() == null ? 0 : parts.content().length)
             + (long) BLOB_HEAP_BYTES * parts.blobs().size();
-    treePlans.add(new TreePlan(plan.tree(), plan.isSent(), null, parts));
+    return new TreePlan(plan.tree(), plan.isSent(), null, parts);
   }
 
   private static String getPitonName(GitTreeEntry entry) {
@@ -270,14 +295,14 @@ public final class ObjectSelection {
     context.restartDeadline();
     context.checkDeadline();
     long planCount = (long) treePlans.size() + visits.size() + looseObjects.size();
-    context.expectResponseBytes(planCount > LARGE_TREE_COUNT ? Long.MAX_VALUE : contentBytes);
-    context.holdMemory(
-        fixedBytes
+    long planBytes =
+        commitBytes
             + sentIds.getHeapBytes()
             + expandedIds.getHeapBytes()
             + PLAN_HEAP_BYTES * planCount
-            + keptBytes
-            + batchBytes);
+            + keptBytes;
+    context.expectResponseBytes(planBytes > LARGE_PLAN_BYTES ? Long.MAX_VALUE : contentBytes);
+    context.holdMemory(planBytes + objects.getPrefetchedBytes() + batchBytes);
     progressListener.run();
   }
 

@@ -13,7 +13,7 @@ import java.util.function.LongConsumer;
  */
 final class TreeBatches {
   private static final int MAX_ITEM_COUNT = 1024;
-  private static final long MAX_BATCH_BYTES = 4 << 20;
+  static final long MAX_BATCH_BYTES = 4 << 20;
 
   /** A prefix of the items, and their trees. */
   record Batch<T>(List<T> items, Map<GitId, GitTree> trees) {}

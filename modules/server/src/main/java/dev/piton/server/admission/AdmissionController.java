@@ -52,6 +52,7 @@ public final class AdmissionController implements AutoCloseable {
   private final MemoryBudget missMemory;
   private final MemoryBudget largeMemory;
   private final MemoryBudget resultMemory;
+  private final MemoryBudget planMemory;
   private final MemoryBudget eventMemory;
   private final MemoryBudget compressorMemory;
   private final List<MemoryBudget> budgets;
@@ -106,6 +107,9 @@ public final class AdmissionController implements AutoCloseable {
     missMemory = createBudget("miss", responseBytes, responseBytes, pool);
     largeMemory = createBudget("large", responseBytes, responseBytes, pool);
     resultMemory = createBudget("result", responseBytes, resultBytes, pool);
+    planMemory =
+        new MemoryBudget(
+            "plan", responseBytes, resultBytes, pool.addShare(0), limits, budgetDispatcher);
     eventMemory = createBudget("event", responseBytes / 2, resultBytes, pool);
     // Compressors are outside the heap.
     compressorMemory =
@@ -119,6 +123,7 @@ public final class AdmissionController implements AutoCloseable {
             missMemory,
             largeMemory,
             resultMemory,
+            planMemory,
             eventMemory,
             compressorMemory);
     idleRequests = new IdleRequests(limits.maxQueued());
@@ -280,9 +285,14 @@ public final class AdmissionController implements AutoCloseable {
         : requestClass == RequestClass.LARGE ? largeMemory : responseMemory;
   }
 
-  /** Watches have a separate budget, since thousands of them need it at the same moment. */
+  /**
+   * Watches have a separate budget, since thousands of them need it at the same moment. So do large
+   * responses, which hold theirs for minutes.
+   */
   MemoryBudget getResultMemory(RequestClass requestClass) {
-    return requestClass == RequestClass.STREAM ? eventMemory : resultMemory;
+    return requestClass == RequestClass.STREAM
+        ? eventMemory
+        : requestClass == RequestClass.LARGE ? planMemory : resultMemory;
   }
 
   MemoryBudget getCompressorMemory() {

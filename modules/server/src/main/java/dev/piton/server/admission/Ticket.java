@@ -60,6 +60,7 @@ public final class Ticket implements RequestContext {
   private boolean hasSlot = true;
   private long responseMemoryBytes;
   private long heldBytes;
+  private @Nullable MemoryBudget heldBudget;
   private long requestMemoryBytes;
   private long parsedBytes;
   private long excessBytes;
@@ -414,18 +415,28 @@ public final class Ticket implements RequestContext {
   @Override
   public void holdMemory(long sizeBytes) {
     long freeBytes = requestClass == RequestClass.STREAM ? FREE_STREAM_BYTES : FREE_BYTES;
-    if (sizeBytes <= Math.max(Math.max(freeBytes, responseMemoryBytes), heldBytes)) {
+    MemoryBudget budget = controller.getResultMemory(requestClass);
+    long coveredBytes = budget.equals(heldBudget) ? heldBytes : 0;
+    if (sizeBytes <= Math.max(Math.max(freeBytes, responseMemoryBytes), coveredBytes)) {
       return;
     }
     MemoryLimitException.checkLimit(
         "request memory size_bytes", sizeBytes, controller.getLimits().getMaxResultBytes());
     // The margin lets a growing result take the budget's lock a few times only.
     long reservedBytes = sizeBytes + sizeBytes / 4;
-    MemoryBudget budget = controller.getResultMemory(requestClass);
     if (requestClass != RequestClass.QUERY && !budget.tryGrow(this, reservedBytes)) {
       throw new MemoryInUseException(budget.describeShortage(), reservedBytes);
     }
-    heldBytes = Math.min(reservedBytes, controller.getLimits().getMaxResultBytes());
+    recordHeldBytes(budget, reservedBytes);
+  }
+
+  /** A request that has become large moves its charge to that class's budget. */
+  private void recordHeldBytes(MemoryBudget budget, long sizeBytes) {
+    if (!budget.equals(heldBudget)) {
+      releaseMemory();
+    }
+    heldBudget = budget;
+    heldBytes = Math.min(sizeBytes, controller.getLimits().getMaxResultBytes());
   }
 
   @Override
@@ -445,15 +456,16 @@ public final class Ticket implements RequestContext {
       if (!budget.awaitBytes(this, neededBytes)) {
         throw PitonException.overloaded(budget.describeShortage());
       }
-      heldBytes = Math.min(neededBytes, controller.getLimits().getMaxResultBytes());
+      recordHeldBytes(budget, neededBytes);
     }
   }
 
   @Override
   public void releaseMemory() {
-    if (heldBytes > 0) {
+    if (heldBudget != null) {
+      heldBudget.releaseBytes(this);
+      heldBudget = null;
       heldBytes = 0;
-      controller.getResultMemory(requestClass).releaseBytes(this);
     }
   }
 

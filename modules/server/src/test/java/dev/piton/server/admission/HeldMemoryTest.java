@@ -132,6 +132,22 @@ class HeldMemoryTest {
         });
   }
 
+  @Test
+  void largeResponseLeavesTheBudgetOfSmallOnes() {
+    FakeRequest clone =
+        submitRequest(
+            BULK,
+            ticket -> {
+              ticket.holdMemory(LARGE_BYTES);
+              ticket.expectResponseBytes(Long.MAX_VALUE);
+              ticket.holdMemory(LARGE_BYTES);
+            });
+    assertThat(clone.workResult.join()).isEmpty();
+
+    assertThat(submitRequest(BULK, ticket -> ticket.holdMemory(LARGE_BYTES)).workResult.join())
+        .isEmpty();
+  }
+
   private FakeRequest submitRequest(RequestClass requestClass, Consumer<Ticket> work) {
     FakeRequest request = new FakeRequest(requestClass, "subject");
     request.work = work;
