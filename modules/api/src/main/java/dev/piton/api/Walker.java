@@ -114,6 +114,10 @@ public final class Walker implements Consumer<StoredObject> {
     steps.removeFirst();
   }
 
+  public int countPendingSteps() {
+    return steps.size();
+  }
+
   /** Returns the steps that remain, unexpanded and in order, so that a cache can look ahead. */
   public Iterator<WalkStep> iteratePendingSteps() {
     return Collections.unmodifiableCollection(steps).iterator();

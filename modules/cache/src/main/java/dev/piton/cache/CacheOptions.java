@@ -6,16 +6,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * The size of a cache.
  *
- * @param memoryBytes the heap for objects; blames, history and transfers use up to four fifths as
- *     much again
+ * @param memoryBytes the heap for objects; blames and history use up to half as much again
  * @param diskDirectory null for a cache in memory only
  */
 public record CacheOptions(long memoryBytes, @Nullable Path diskDirectory, long diskBytes) {
   public static CacheOptions ofMemory(long memoryBytes) {
     return new CacheOptions(memoryBytes, null, 0);
-  }
-
-  long getCapacityBytes() {
-    return Math.max(memoryBytes, diskDirectory == null ? 0 : diskBytes);
   }
 }

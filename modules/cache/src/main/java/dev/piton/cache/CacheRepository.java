@@ -66,7 +66,7 @@ public abstract sealed class CacheRepository implements Repository, AutoCloseabl
   final ObjectCache objects;
   final Fetcher fetcher;
   final MainReader mainReader;
-  private final ObjectLoader loader;
+  final ObjectLoader loader;
   private final DraftService drafts;
   private final CachedGitIndex gitIndex;
   private final ServiceRegistry services = new ServiceRegistry();
@@ -85,7 +85,7 @@ public abstract sealed class CacheRepository implements Repository, AutoCloseabl
     this.objects = objects;
     upstream = new Upstream(upstreamRepository);
     loader = new ObjectLoader(upstream, objects);
-    fetcher = new Fetcher(fetchPolicy, memoryBytes, objects, loader, tips);
+    fetcher = new Fetcher(fetchPolicy, objects, loader, tips);
     mainReader = new MainReader(upstream, tips, objects);
     drafts = new CacheDrafts(upstream);
     gitIndex = new CachedGitIndex(upstream, memoryBytes);
@@ -190,8 +190,7 @@ public abstract sealed class CacheRepository implements Repository, AutoCloseabl
 
   @Override
   public byte[] decodeContent(StoredObject object) {
-    CachedObject cached = objects.peekObject(object.id());
-    return cached == null ? object.decode() : cached.object().decodeVerified();
+    return objects.decodeContent(object);
   }
 
   @Override

@@ -22,7 +22,8 @@ import dev.piton.cache.feed.FeedSubscription;
 import dev.piton.cache.feed.RecentHistory;
 import dev.piton.cache.feed.TipWarmer;
 import dev.piton.cache.fetch.BundleCollector;
-import dev.piton.cache.fetch.SubtreeCache;
+import dev.piton.cache.fetch.FetchPolicy;
+import dev.piton.cache.fetch.Preloader;
 import dev.piton.cache.objects.CachedObject;
 import dev.piton.cache.objects.ObjectCache;
 import dev.piton.cache.objects.TinyLfuMemory;
@@ -44,6 +45,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SharedCache extends CacheRepository {
   private static final int MAX_PREFETCHED_DRAFT_FILE_COUNT = 256;
+
+  /** After this, a cache is ready unless it is mostly cold and its load of the tip advances. */
   private static final Duration MAX_WARMING_TIME = Duration.ofSeconds(30);
 
   private final FeedSource servedFeed;
@@ -63,7 +66,7 @@ public final class SharedCache extends CacheRepository {
     super(
         upstreamRepository,
         objects,
-        new SubtreeCache(objects, options.memoryBytes() / 8),
+        FetchPolicy.WARM,
         options.memoryBytes());
     this.servedFeed = servedFeed;
     poller = new TipPoller(upstream, tips);
@@ -71,8 +74,7 @@ public final class SharedCache extends CacheRepository {
     blameBytes = options.memoryBytes() / 4;
     blames = new BlameTracker(objects, upstream, history, tips, blameBytes);
 
-    warmer = new TipWarmer(fetcher, objects, tips, options.getCapacityBytes());
-    objects.setListeners(warmer::recordAdmission, () -> warmer.requestPath(RepositoryPath.ROOT));
+    warmer = new TipWarmer(fetcher, new Preloader(objects, loader), objects);
   }
 
   /**
@@ -196,7 +198,8 @@ public final class SharedCache extends CacheRepository {
 
   @Override
   boolean isReady() {
-    return warmer.hasWarmedTip() || readyDeadline.isExpired();
+    return warmer.hasWarmedTip()
+ || (readyDeadline.isExpired() && !warmer.isFillingColdCache(MAX_WARMING_TIME));
   }
 
   @Override

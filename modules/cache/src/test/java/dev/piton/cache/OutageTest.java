@@ -160,7 +160,7 @@ class OutageTest {
     }
     for (int round = 0; round < 16; round++) {
       try (ObjectCache objects = openObjects()) {
-        objects.retainObject(tipObject);
+        objects.retainObject(tipObject.id());
         for (int index = 0; index < 16; index++) {
           objects.admitObject(objects.verifyObject(createBlob()));
         }
@@ -187,7 +187,7 @@ class OutageTest {
         region.readObject(blob.id());
       }
 
-      waitUntil(() -> region.objects.getDiskEvictionCount() >= 2);
+      waitUntil(() -> region.objects.getTurnoverBytes() >= 3 * DISK_BYTES / 2 && region.objects.getDiskBytes() <= DISK_BYTES);
       waitUntil(() -> region.objects.hasObject(new BlobId(Digest.compute(content))));
     }
   }

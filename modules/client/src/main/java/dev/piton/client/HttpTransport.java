@@ -21,6 +21,12 @@ public final class HttpTransport implements AutoCloseable {
   public record ReceiveWindows(int streamBytes, int connectionBytes) {
     /** A stream sustains 50 MB/s across 80 ms. */
     public static final ReceiveWindows DEFAULT = new ReceiveWindows(4 << 20, 64 << 20);
+
+    /** Up to 200 MB/s across 80 ms. A connection holds at most a quarter of a large heap. */
+    public static ReceiveWindows ofHeap(long heapBytes) {
+      int streamBytes = Math.clamp(heapBytes / 64, DEFAULT.streamBytes(), 16 << 20);
+      return new ReceiveWindows(streamBytes, 16 * streamBytes);
+    }
   }
 
   private final HttpClients clients;

@@ -107,6 +107,11 @@ public final class DiskReads implements AutoCloseable {
     return runOffloadedRead(read);
   }
 
+  /** Runs a read that rarely blocks on this thread, which the watchdog replaces if it does. */
+  public <T, E extends Exception> T runInlineRead(BlockingCalls.Call<T, E> read) throws E {
+    return trackRead(read, getThreadKind(), false);
+  }
+
   /**
    * As {@link #runRead}, but always on another thread, so that the timeout applies to every caller.
    */

@@ -14,9 +14,7 @@ import dev.piton.model.FileChange;
 import dev.piton.model.FileList;
 import dev.piton.model.FileListId;
 import dev.piton.model.ObjectId;
-import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
-import dev.piton.model.TreeId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -145,14 +143,8 @@ public final class FeedApplier {
       admitObject(header);
       applyChangeset((ChangesetId) header.id(), Changeset.decode(header), pages);
     }
-    if (event.objects().stream()
-            .filter(object -> object.id() instanceof TreeId)
-            .mapToLong(object -> object.encoded().length)
-            .sum()
-        > FeedEvent.TARGET_BYTES / 4) {
-      // So wide a change may have split shards that lie on no touched path.
-      warmer.requestPath(RepositoryPath.ROOT);
-    }
+    // An event omits the trees and blobs that exceed its size.
+    warmer.requestTip(requireNonNull(position));
     listener.acceptEvent(requireNonNull(position).sequence(), event);
   }
 
@@ -172,8 +164,6 @@ public final class FeedApplier {
     }
     history.addChangeset(new HistoryEntry(id, tip.sequence()), files);
     position = tip;
-    // An event omits the trees and blobs that exceed its size, and the disk may drop a write.
-    files.forEach(file -> warmer.requestPath(file.path()));
   }
 
   /** Returns false if the event lacks a page of {@code list}. */
@@ -189,7 +179,7 @@ public final class FeedApplier {
   private Tip skipTo(Tip tip) {
     history.resetAt(tip.sequence());
     position = tip;
-    warmer.requestPath(RepositoryPath.ROOT);
+    warmer.requestTip(tip);
     return tip;
   }
 

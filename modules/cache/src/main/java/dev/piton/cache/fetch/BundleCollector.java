@@ -31,9 +31,13 @@ public final class BundleCollector {
 
   private static final int MAX_STEP_COUNT = 20_000;
 
+  /** Both walks and the objects that do not fit. It bounds the reads of the disk. */
+  private static final int MAX_READ_BYTES = 4 * MAX_BUNDLE_BYTES;
+
   private final ObjectCache cache;
   private final Map<ObjectId, StoredObject> objects = new LinkedHashMap<>();
   private int sizeBytes;
+  private int readBytes;
   private int stepCount;
 
   private BundleCollector(ObjectCache cache) {
@@ -79,14 +83,15 @@ public final class BundleCollector {
       List<WalkStep.Read> level, Set<ObjectId> skippedIds, boolean isCollected) {
     List<WalkStep.Read> children = new ArrayList<>();
     for (WalkStep.Read step : level) {
-      if (stepCount + children.size() > MAX_STEP_COUNT) {
+      if (stepCount + children.size() > MAX_STEP_COUNT || readBytes > MAX_READ_BYTES) {
         break;
       }
       boolean isNeeded =
           !skippedIds.contains(step.id())
               && !(step instanceof WalkStep.Chunks)
-              && (isCollected || !(step instanceof WalkStep.Leaf));
-      CachedObject cached = isNeeded ? cache.peekObject(step.id()) : null;
+              && !(step instanceof WalkStep.Leaf && !isCollected);
+      CachedObject cached = isNeeded ? cache.findObject(step.id()) : null;
+      readBytes += cached == null ? 0 : cached.object().encoded().length;
       if (cached != null && (!isCollected || tryAddObject(cached.object()))) {
         for (WalkStep child : cached.expandStep(step)) {
           if (child instanceof WalkStep.Read read) {

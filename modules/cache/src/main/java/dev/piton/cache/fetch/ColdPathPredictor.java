@@ -55,11 +55,22 @@ public final class ColdPathPredictor implements FetchPolicy {
           unsampledPath = directory.path();
         }
       } else if (step.id() instanceof BlobId) {
-        lastBlob = step.id();
-        if (unsampledPath != null) {
-          firstBlobs.putIfAbsent(unsampledPath, lastBlob);
-          unsampledPath = null;
-        }
+        recordSample(step.id());
+      }
+    }
+
+    /** The tree is evicted with its extent. */
+    @Override
+    public void recordExtent(WalkStep.Directory step) {
+      recordStep(step);
+      recordSample(step.id());
+    }
+
+    private void recordSample(ObjectId id) {
+      lastBlob = id;
+      if (unsampledPath != null) {
+        firstBlobs.putIfAbsent(unsampledPath, id);
+        unsampledPath = null;
       }
     }
   }

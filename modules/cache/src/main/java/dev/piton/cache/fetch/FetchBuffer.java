@@ -4,41 +4,32 @@ import dev.piton.cache.objects.CachedObject;
 import dev.piton.model.ObjectId;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The objects that one fetch has gathered ahead of its response. It holds them by reference, so the
- * fetch progresses whatever the cache evicts. Not thread-safe.
+ * The window of objects that one fetch has received ahead of its response. It holds them by
+ * reference, and never drops the first, so the fetch progresses whatever the cache evicts. Not
+ * thread-safe.
  */
-final class FetchBuffer implements AutoCloseable {
-  private static final long MIN_BYTES = 1 << 20;
+final class FetchBuffer {
+  /** Counted uncompressed, so that a host still has the content that it has just verified. */
+  static final long WINDOW_BYTES = 1 << 20;
+
   private static final long MAX_IDLE_BYTES = 8 << 10;
 
-  /**
-   * A response sends no bytes while its buffer fills, nor do the requests that join its loads.
-   * Filling this size takes under a second between regions, however much memory the cache has.
-   */
-  private static final long MAX_BYTES = 32 << 20;
-
-  /**
-   * Objects are verified before the first is sent, so a buffer also bounds their uncompressed size.
-   */
-  private static final int MAX_COMPRESSION_RATIO = 8;
-
+  private final ObjectId firstId;
   private final Map<ObjectId, CachedObject> objects = new HashMap<>();
-  private final AtomicLong sharedFreeBytes;
-  private final long capacityBytes;
   private long sizeBytes;
+  private long receivedBytes;
+  private boolean hasStreamed;
+  private boolean hasDelivered;
 
-  /**
-   * Takes a share of {@code sharedFreeBytes}, so buffers shrink, and never block, as concurrent
-   * fetches multiply.
-   */
-  FetchBuffer(AtomicLong sharedFreeBytes) {
-    this.sharedFreeBytes = sharedFreeBytes;
-    this.capacityBytes = Math.clamp(sharedFreeBytes.get() / 4, MIN_BYTES, MAX_BYTES);
-    sharedFreeBytes.addAndGet(-capacityBytes / 2);
+  FetchBuffer(ObjectId firstId) {
+    this.firstId = firstId;
+  }
+
+  static long measureObject(CachedObject cached) {
+    return Math.max(cached.estimateHeapBytes(), cached.object().getSizeBytes());
   }
 
   @Nullable CachedObject findObject(ObjectId id) {
@@ -47,9 +38,8 @@ final class FetchBuffer implements AutoCloseable {
 
   boolean addIfPresent(@Nullable CachedObject cached) {
     if (cached != null && objects.put(cached.object().id(), cached) == null) {
-      sizeBytes +=
-          Math.max(
-              cached.estimateHeapBytes(), cached.object().getSizeBytes() / MAX_COMPRESSION_RATIO);
+      sizeBytes += measureObject(cached);
+      receivedBytes += cached.object().encoded().length;
     }
     return cached != null;
   }
@@ -59,29 +49,33 @@ final class FetchBuffer implements AutoCloseable {
     return sizeBytes <= MAX_IDLE_BYTES;
   }
 
-  long getFreeBytes() {
-    return capacityBytes - sizeBytes;
-  }
-
   boolean isFull() {
-    return sizeBytes >= capacityBytes;
+    return sizeBytes >= WINDOW_BYTES;
   }
 
-  /**
-   * Sizes are not always known before a request, so a response may pass the capacity by half before
-   * it is cut.
-   */
-  boolean isOverflowing() {
-    return sizeBytes >= capacityBytes + capacityBytes / 2;
+  /** Returns the compressed size of all objects, the dropped ones included. */
+  long getReceivedBytes() {
+    return receivedBytes;
   }
 
-  /** Returns the mean size of the objects so far, or {@code fallback} if there is none. */
-  long getMeanObjectBytes(long fallback) {
-    return objects.isEmpty() ? fallback : sizeBytes / objects.size();
+  /** Records that the objects arrive as a stream, which the fetch must deliver as it goes. */
+  void markStreamed() {
+    hasStreamed = true;
   }
 
-  @Override
-  public void close() {
-    sharedFreeBytes.addAndGet(capacityBytes / 2);
+  /** Records that the fetch has passed the first object, which it may have found in the cache. */
+  void markDelivered() {
+    hasDelivered = true;
+  }
+
+  /** Returns whether the fetch should deliver its objects before it loads more. */
+  boolean isDeliveryDue() {
+    return hasDelivered || ((hasStreamed || isFull()) && objects.containsKey(firstId));
+  }
+
+  /** Drops the window, which the cache has admitted. */
+  void dropWindow() {
+    objects.keySet().removeIf(id -> !id.equals(firstId));
+    sizeBytes = 0;
   }
 }

@@ -8,45 +8,40 @@ import dev.piton.api.Walker;
 import dev.piton.api.Want;
 import dev.piton.cache.objects.CachedObject;
 import dev.piton.cache.objects.ObjectCache;
+import dev.piton.cache.objects.WalkRecorder;
 import dev.piton.cache.tip.TipTracker;
 import dev.piton.model.BlobId;
+import dev.piton.model.ObjectFrames;
 import dev.piton.model.ObjectId;
 import dev.piton.model.PathSelection;
 import dev.piton.model.StoredObject;
+import dev.piton.model.TreeId;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves a fetch from the cache. Hits stream straight to the sink; at a miss, the walk pauses and a
- * {@link FetchBuffer} of what follows is loaded in a few batches. Thread-safe.
+ * Serves a fetch from the cache. Hits stream straight to the sink, a small subtree as one read of
+ * the disk. At a miss, what the rest of the walk lacks is loaded in a few batches. Thread-safe.
  */
 public final class Fetcher {
-  private static final long INITIAL_UNKNOWN_SIZE_BYTES = 4 << 10;
   private static final int MAX_SCANNED_STEP_COUNT = 16_384;
-  private static final long MIN_TRANSFER_BYTES = 32 << 20;
 
   private final ObjectCache objects;
   private final ObjectLoader loader;
   private final TipTracker tips;
   private final FetchPolicy policy;
-  private final AtomicLong freeTransferBytes;
+  private final Compactor compactor;
 
-  public Fetcher(
-      FetchPolicy policy,
-      long memoryBytes,
-      ObjectCache objects,
-      ObjectLoader loader,
-      TipTracker tips) {
+  public Fetcher(FetchPolicy policy, ObjectCache objects, ObjectLoader loader, TipTracker tips) {
     this.objects = objects;
     this.loader = loader;
     this.tips = tips;
     this.policy = policy;
-    this.freeTransferBytes = new AtomicLong(Math.max(MIN_TRANSFER_BYTES, memoryBytes / 4));
+    compactor = new Compactor(objects);
   }
 
   public void fetch(List<Want> wants, Consumer<StoredObject> sink) {
@@ -60,22 +55,14 @@ public final class Fetcher {
     fetch.streamResponse(sink);
   }
 
-  /** Loads the first buffer of {@code want}, which bounds the cost of a misprediction. */
+  /** Loads as much of {@code want} as a fetch may read ahead, which bounds a misprediction. */
   public void prefetch(Want want) {
-    Fetch fetch = new Fetch(List.of(want));
-    try (FetchBuffer fetchBuffer = new FetchBuffer(freeTransferBytes)) {
-      fetch.fillBuffer(fetchBuffer, () -> {});
-    }
+    new Fetch(List.of(want)).loadAhead();
   }
 
   public CachedObject readObject(ObjectId id) {
     CachedObject cached = objects.findObject(id);
-    if (cached != null) {
-      return cached;
-    }
-    try (FetchBuffer fetchBuffer = new FetchBuffer(freeTransferBytes)) {
-      return new Fetch(List.of(new Want.Single(id))).fillBuffer(fetchBuffer, () -> {});
-    }
+    return cached != null ? cached : new Fetch(List.of(new Want.Single(id))).loadAhead();
   }
 
   private final class Fetch {
@@ -84,22 +71,45 @@ public final class Fetcher {
     private @Nullable PathSelection coldPaths;
     private @Nullable CachedObject current;
 
-    private long unknownSizeBytes = INITIAL_UNKNOWN_SIZE_BYTES;
+    /** The outermost small subtree in progress that the disk lacks as an extent. */
+    private @Nullable TreeId scatteredId;
+
+    private int outerStepCount;
+    private int scatteredReadCount;
 
     Fetch(List<Want> wants) {
       this.policyState = policy.beginFetch(wants);
       this.walker = new Walker(wants, null, _ -> requireNonNull(current).getTree());
     }
 
+    CachedObject loadAhead() {
+      FetchBuffer fetchBuffer = createBuffer();
+      fillBuffer(fetchBuffer, walker::iteratePendingSteps, Delivery.NONE);
+      return requireNonNull(fetchBuffer.findObject(requireNonNull(walker.getNextId())));
+    }
+
+    private FetchBuffer createBuffer() {
+      return new FetchBuffer(requireNonNull(walker.getNextId()));
+    }
+
     void streamResponse(Consumer<StoredObject> sink) {
-      streamObjects(objects::findObject, sink);
+      streamObjects(null, sink);
       while (walker.getNextId() != null) {
-        try (FetchBuffer fetchBuffer = new FetchBuffer(freeTransferBytes)) {
-          Runnable output = () -> streamObjects(fetchBuffer::findObject, sink);
-          fillBuffer(fetchBuffer, output);
-          output.run();
-        }
-        streamObjects(objects::findObject, sink);
+        FetchBuffer fetchBuffer = createBuffer();
+        Delivery delivery =
+            new Delivery() {
+              @Override
+              public boolean deliverObjects() {
+                return streamObjects(fetchBuffer, sink);
+              }
+
+              @Override
+              public boolean mayBlock() {
+                return true;
+              }
+            };
+        fillBuffer(fetchBuffer, walker::iteratePendingSteps, delivery);
+        delivery.deliverObjects();
       }
       policyState.recordCompletion();
     }
@@ -107,12 +117,15 @@ public final class Fetcher {
     void skipObjects(long skipCount) {
       long remainingCount = skipPresentObjects(skipCount, objects::findObject);
       while (remainingCount > 0 && walker.getNextId() != null) {
-        try (FetchBuffer fetchBuffer = new FetchBuffer(freeTransferBytes)) {
-          fillBuffer(fetchBuffer, listMetadataSteps(remainingCount), () -> {});
-          remainingCount = skipPresentObjects(remainingCount, fetchBuffer::findObject);
-        }
-        remainingCount = skipPresentObjects(remainingCount, objects::findObject);
+        FetchBuffer fetchBuffer = createBuffer();
+        fillBuffer(fetchBuffer, listMetadataSteps(remainingCount), Delivery.NONE);
+        remainingCount = skipPresentObjects(remainingCount, id -> findObject(fetchBuffer, id));
       }
+    }
+
+    private @Nullable CachedObject findObject(FetchBuffer fetchBuffer, ObjectId id) {
+      CachedObject buffered = fetchBuffer.findObject(id);
+      return buffered != null ? buffered : objects.findObject(id);
     }
 
     /** Returns how many objects remain to be skipped when {@code source} lacks one. */
@@ -167,43 +180,60 @@ public final class Fetcher {
       return depth == Want.Depth.CONTENT ? Want.Depth.TREES : depth;
     }
 
-    /** Streams until the response ends or {@code source} lacks the next object. */
-    private void streamObjects(
-        Function<ObjectId, @Nullable CachedObject> source, Consumer<StoredObject> sink) {
+    /** Streams until the response ends or lacks an object. Returns whether it has sent any. */
+    private boolean streamObjects(@Nullable FetchBuffer fetchBuffer, Consumer<StoredObject> sink) {
+      boolean hasAdvanced = false;
       for (WalkStep.Read step = walker.getNextStep(); step != null; step = walker.getNextStep()) {
-        if (step instanceof WalkStep.Directory directory && tryStreamSubtree(directory, sink)) {
-          continue;
+        CachedObject cached = fetchBuffer == null ? null : fetchBuffer.findObject(step.id());
+        if (cached != null || !tryStreamExtent(step, sink)) {
+          cached = cached != null ? cached : objects.findObject(step.id());
+          if (cached == null) {
+            break;
+          }
+          current = cached;
+          policyState.recordStep(step);
+          walker.accept(cached.object());
+          sink.accept(cached.object());
         }
-        CachedObject cached = source.apply(step.id());
-        if (cached == null) {
-          return;
-        }
-        current = cached;
-        policyState.recordStep(step);
-        walker.accept(cached.object());
-        sink.accept(cached.object());
+        hasAdvanced = true;
+        countRead();
       }
+      if (hasAdvanced && fetchBuffer != null) {
+        fetchBuffer.markDelivered();
+      }
+      return hasAdvanced;
     }
 
-    private boolean tryStreamSubtree(WalkStep.Directory step, Consumer<StoredObject> sink) {
-      List<StoredObject> response = policyState.findSubtree(step);
-      if (response == null) {
-
+    private boolean tryStreamExtent(WalkStep.Read step, Consumer<StoredObject> sink) {
+      if (!(step instanceof WalkStep.Directory directory && WalkRecorder.mayBeExtent(directory))) {
         return false;
       }
-      walker.skipStep();
-      response.forEach(sink);
-      return true;
+      byte[] frames = objects.findExtent(directory.id());
+      if (frames != null) {
+        policyState.recordExtent(directory);
+        walker.skipStep();
+        ObjectFrames.sendFrames(frames, sink);
+      } else if (scatteredId == null && directory.fileCount() != Long.MAX_VALUE) {
+        scatteredId = directory.id();
+        outerStepCount = walker.countPendingSteps() - 1;
+        scatteredReadCount = 0;
+      }
+      return frames != null;
     }
 
-    /** Returns the walk's next object, which the buffer then holds. */
-    CachedObject fillBuffer(FetchBuffer fetchBuffer, Runnable output) {
-      return fillBuffer(fetchBuffer, walker::iteratePendingSteps, output);
+    private void countRead() {
+      scatteredReadCount++;
+      if (scatteredId != null && walker.countPendingSteps() == outerStepCount) {
+        if (scatteredReadCount >= Compactor.MIN_READ_COUNT) {
+          compactor.requestExtent(scatteredId);
+        }
+        scatteredId = null;
+      }
     }
 
-    /** {@code steps} start with the walk's next object. */
-    private CachedObject fillBuffer(
-        FetchBuffer fetchBuffer, Iterable<WalkStep> steps, Runnable output) {
+    /** Loads at least the walk's next object, with which {@code steps} start. */
+    private void fillBuffer(
+        FetchBuffer fetchBuffer, Iterable<WalkStep> steps, Delivery delivery) {
       ObjectId nextId = requireNonNull(walker.getNextId());
       if (!(nextId instanceof BlobId)) {
         tips.awaitFeed();
@@ -211,16 +241,16 @@ public final class Fetcher {
       if (coldPaths == null) {
         coldPaths = policyState.predictColdPaths();
       }
-      List<ObjectLoader.Miss> misses;
+      List<Miss> misses;
       do {
+        MissScanner scanner = new MissScanner(objects, fetchBuffer, coldPaths, false);
+        // A fetch that follows a stream would otherwise scan its whole walk for each window.
         misses =
-            new MissScanner(objects, fetchBuffer, coldPaths, unknownSizeBytes)
-                .scanSteps(steps.iterator());
-        loader.loadMisses(misses, fetchBuffer, output);
-        unknownSizeBytes = fetchBuffer.getMeanObjectBytes(unknownSizeBytes);
-      } while (!misses.isEmpty()
-          && !(fetchBuffer.isFull() && fetchBuffer.findObject(nextId) != null));
-      return requireNonNull(fetchBuffer.findObject(nextId));
+            fetchBuffer.findObject(nextId) == null && loader.isStreaming(nextId)
+                ? scanner.planStep((WalkStep.Read) steps.iterator().next())
+                : scanner.scanSteps(steps.iterator());
+        loader.loadMisses(misses, fetchBuffer, delivery);
+      } while (!misses.isEmpty() && !fetchBuffer.isDeliveryDue());
     }
   }
 }

@@ -5,113 +5,205 @@ import dev.piton.api.Want;
 import dev.piton.api.Want.Depth;
 import dev.piton.cache.objects.CachedObject;
 import dev.piton.cache.objects.ObjectCache;
+import dev.piton.cache.objects.WalkRecorder;
 import dev.piton.model.Manifest;
+import dev.piton.model.ManifestId;
 import dev.piton.model.ObjectId;
 import dev.piton.model.PathSelection;
 import dev.piton.model.RepositoryPath;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
+import java.util.HashSet;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 
 /**
- * One pass ahead of a walk: gathers what is local into a buffer, and lists what is missing until
- * that would fill it. A missing tree becomes a want for the rest of its walk, so the number of
- * passes does not depend on depth: at most one for the paths, one for the subtrees and one for the
- * blobs. Not thread-safe.
+ * One pass ahead of a walk, which lists what is missing in walk order and reads no content. A
+ * missing tree becomes a want for the rest of its walk, so the number of passes does not depend on
+ * depth: one for the paths, one for the subtrees and one for the blobs. Not thread-safe.
  */
 final class MissScanner {
-  /** The heap that a file adds to a buffer in its directory's tree, and as an object. */
+  /** The heap that a file takes in its directory's tree, and as an object. */
   private static final int FILE_OVERHEAD_BYTES = 600;
+
+  private static final int UNKNOWN_SIZE_BYTES = 4 << 10;
+
+  /** These bound the size of a request, and the time until it is sent. */
+  private static final int MAX_MISS_COUNT = 8192;
+
+  private static final int MAX_STEP_COUNT = 65_536;
+
+  /** A directory that lacks this many files, and most of its bytes, is requested whole. */
+  private static final int MIN_WHOLE_FILE_COUNT = 256;
 
   private final ObjectCache objects;
   private final FetchBuffer fetchBuffer;
   private final PathSelection coldPaths;
-  private final long unknownSizeBytes;
-  private final Map<ObjectId, ObjectLoader.Miss> misses = new LinkedHashMap<>();
+  private final boolean retainsObjects;
+  private final long readAheadBytes;
+  private final List<Miss> misses = new ArrayList<>();
+  private final Set<ObjectId> missingIds = new HashSet<>();
+  private int stepCount;
+  private long heldBytes;
+
+  /** The totals of the misses that are requested with all their content. */
+  private long missingFileCount;
+
   private long missingBytes;
+
+  /** Whether a miss needs another pass, so that what follows it cannot be delivered on arrival. */
+  private boolean hasPartialMiss;
+
+  private long undeliverableBytes;
 
   /**
    * @param coldPaths paths of which little is expected to be local, so that their content is
    *     requested with their trees
-   * @param unknownSizeBytes the estimate for an object of unknown size
+   * @param retainsObjects whether to keep the local objects past their next eviction
    */
   MissScanner(
       ObjectCache objects,
       FetchBuffer fetchBuffer,
       PathSelection coldPaths,
-      long unknownSizeBytes) {
+      boolean retainsObjects) {
     this.objects = objects;
     this.fetchBuffer = fetchBuffer;
     this.coldPaths = coldPaths;
-    this.unknownSizeBytes = unknownSizeBytes;
+    this.retainsObjects = retainsObjects;
+    readAheadBytes = WindowedResponse.getReadAheadBytes(objects);
   }
 
-  /** Scans at least one of {@code steps}, depth first. */
-  List<ObjectLoader.Miss> scanSteps(Iterator<WalkStep> steps) {
-    Deque<Iterator<WalkStep>> stack = new ArrayDeque<>(List.of(steps));
-    for (boolean isFirst = true; !stack.isEmpty() && (isFirst || getFreeBytes() > 0); ) {
-      Iterator<WalkStep> siblings = stack.getFirst();
-      if (!siblings.hasNext()) {
-        stack.removeFirst();
-      } else if (siblings.next() instanceof WalkStep.Read step) {
-        isFirst = false;
-        List<WalkStep> children = scanStep(step);
-        if (!children.isEmpty()) {
-          stack.addFirst(children.iterator());
-        }
+  /** Scans at least one of {@code steps}, depth first. The first is a miss, or joins the buffer. */
+  List<Miss> scanSteps(Iterator<WalkStep> steps) {
+    while (steps.hasNext() && misses.size() < MAX_MISS_COUNT && stepCount < MAX_STEP_COUNT) {
+      if (steps.next() instanceof WalkStep.Read step) {
+        scanStep(step, stepCount++ == 0 && !retainsObjects);
       }
     }
-    return List.copyOf(misses.values());
+    return misses;
   }
 
-  /** Returns the steps that follow from {@code step}, or none if its object is missing. */
-  private List<WalkStep> scanStep(WalkStep.Read step) {
+  /** Returns only the miss of {@code step}, which is not local. */
+  List<Miss> planStep(WalkStep.Read step) {
+    addMiss(step);
+    return misses;
+  }
+
+  /** Returns the capacity that the retained objects take. */
+  long getHeldBytes() {
+    return heldBytes;
+  }
+
+  private void scanStep(WalkStep.Read step, boolean isPinned) {
+    if (missingIds.contains(step.id())) {
+      return;
+    }
+    if (!isPinned
+        && step instanceof WalkStep.Directory directory
+        && WalkRecorder.mayBeExtent(directory)
+        && (retainsObjects
+            ? countHeld(objects.retainExtent(directory.id()))
+            : objects.hasExtent(directory.id()))) {
+      return;
+    }
     CachedObject cached = fetchBuffer.findObject(step.id());
-    if (cached == null && !misses.containsKey(step.id())) {
-      cached = objects.findObject(step.id());
-      if (!fetchBuffer.addIfPresent(cached)) {
-        misses.put(step.id(), new ObjectLoader.Miss(step.id(), planWants(step)));
-      }
+    boolean isLocal =
+        retainsObjects ? countHeld(objects.retainObject(step.id())) : objects.hasObject(step.id());
+    if (step instanceof WalkStep.Leaf && !isPinned && (isLocal || cached != null)) {
+      return;
     }
-    return cached == null ? List.of() : cached.expandStep(step);
+    cached = cached != null || !isLocal ? cached : objects.findObject(step.id());
+    if (cached == null) {
+      addMiss(step);
+      return;
+    }
+    if (isPinned) {
+      fetchBuffer.addIfPresent(cached);
+    }
+    if (retainsObjects && step.id() instanceof ManifestId id) {
+      objects.retainManifestId(Manifest.decode(cached.object()).blob(), id);
+    }
+    scanChildren(step, cached);
   }
 
-  private List<Want> planWants(WalkStep.Read step) {
+  private boolean countHeld(int sizeBytes) {
+    heldBytes += sizeBytes;
+    return sizeBytes > 0;
+  }
+
+  private void scanChildren(WalkStep.Read step, CachedObject cached) {
+    int firstIndex = misses.size();
+    long startFileCount = missingFileCount;
+    long startBytes = missingBytes;
+    scanSteps(cached.expandStep(step).iterator());
+    if (step instanceof WalkStep.Directory directory
+        && isWholeSubtree(directory)
+        && misses.size() > firstIndex + 1
+        && missingFileCount - startFileCount >= MIN_WHOLE_FILE_COUNT
+        && 4 * (missingBytes - startBytes) >= 3 * estimateBytes(directory)) {
+      // The upstream then sends extents, and this cache can store them.
+      ObjectId firstId = misses.get(firstIndex).id();
+      misses.subList(firstIndex, misses.size()).clear();
+      misses.add(createWalkMiss(firstId, directory, directory.depth()));
+    }
+  }
+
+  private static boolean isWholeSubtree(WalkStep.Directory directory) {
+    return directory.paths().isSelected()
+        && directory.fileCount() != Long.MAX_VALUE
+        && directory.depth().isRecursive();
+  }
+
+  /** Returns the uncompressed size of {@code step} and of all that follows from it. */
+  static long estimateBytes(WalkStep.Read step) {
     return switch (step) {
       case WalkStep.Leaf leaf ->
-          planSingle(
-              leaf.id(),
-              leaf.sizeBytes() < 0 ? unknownSizeBytes : FILE_OVERHEAD_BYTES + leaf.sizeBytes());
-      case WalkStep.Chunks chunks -> planSingle(chunks.id(), Manifest.CHUNK_BYTES);
-      case WalkStep.Header header ->
-          planPaths(header.id(), RepositoryPath.ROOT, header.paths(), header.depth());
-      case WalkStep.Directory directory ->
-          directory.paths().isSelected()
-                  && directory.fileCount() != Long.MAX_VALUE
-                  && directory.depth().isRecursive()
-              ? planSubtree(directory)
-              : planPaths(directory.id(), directory.path(), directory.paths(), directory.depth());
+          leaf.sizeBytes() < 0 ? UNKNOWN_SIZE_BYTES : FILE_OVERHEAD_BYTES + leaf.sizeBytes();
+      case WalkStep.Chunks _ -> Manifest.CHUNK_BYTES;
+      case WalkStep.Directory directory when isWholeSubtree(directory) ->
+          estimateBytes(directory, directory.depth());
+      default -> UNKNOWN_SIZE_BYTES;
     };
   }
 
-  private List<Want> planSingle(ObjectId id, long sizeBytes) {
-    missingBytes += sizeBytes;
-    return List.of(new Want.Single(id));
+  private static long estimateBytes(WalkStep.Directory directory, Depth depth) {
+    return depth.isRecursive()
+        ? FILE_OVERHEAD_BYTES * directory.fileCount()
+            + (depth == Depth.CONTENT ? directory.sizeBytes() : 0)
+        : UNKNOWN_SIZE_BYTES;
   }
 
-  /**
-   * The size of what is selected is not known yet, so a path that is not cold stops at its own
-   * tree.
-   */
-  private List<Want> planPaths(
+  private void addMiss(WalkStep.Read step) {
+    switch (step) {
+      case WalkStep.Leaf _ -> addWholeMiss(createSingleMiss(step), 1);
+      case WalkStep.Chunks _ ->
+          addPartialMiss(new Miss(step.id(), List.of(new Want.Single(step.id())), UNKNOWN_SIZE_BYTES));
+      case WalkStep.Header header ->
+          addPathsMiss(header.id(), RepositoryPath.ROOT, header.paths(), header.depth());
+      case WalkStep.Directory directory when isWholeSubtree(directory) -> addSubtreeMiss(directory);
+      case WalkStep.Directory directory ->
+          addPathsMiss(directory.id(), directory.path(), directory.paths(), directory.depth());
+    }
+  }
+
+  private static Miss createSingleMiss(WalkStep.Read step) {
+    return new Miss(step.id(), List.of(new Want.Single(step.id())), estimateBytes(step));
+  }
+
+  private static Miss createWalkMiss(ObjectId id, WalkStep.Directory directory, Depth depth) {
+    return new Miss(
+        id,
+        List.of(new Want.Walk(directory.id(), PathSelection.ALL, depth)),
+        estimateBytes(directory, depth));
+  }
+
+  /** A path that is not cold stops at its own tree, since most of what it holds may be local. */
+  private void addPathsMiss(
       ObjectId root, RepositoryPath directory, PathSelection paths, Depth depth) {
-    missingBytes += unknownSizeBytes;
     if (!depth.isRecursive()) {
-      return List.of(new Want.Walk(root, paths, depth));
+      addWholeMiss(
+          new Miss(root, List.of(new Want.Walk(root, paths, depth)), UNKNOWN_SIZE_BYTES), 0);
+      return;
     }
     List<RepositoryPath> cold = new ArrayList<>();
     List<RepositoryPath> warm = new ArrayList<>();
@@ -125,24 +217,44 @@ final class MissScanner {
     if (!cold.isEmpty()) {
       wants.add(new Want.Walk(root, PathSelection.of(cold), depth));
     }
-    return wants;
+    Miss miss = new Miss(root, wants, UNKNOWN_SIZE_BYTES);
+    if (warm.isEmpty()) {
+      addWholeMiss(miss, 0);
+    } else {
+      addPartialMiss(miss);
+    }
   }
 
-  /** Asks for as much of a subtree as fits in the buffer. */
-  private List<Want> planSubtree(WalkStep.Directory directory) {
-    long treeBytes = FILE_OVERHEAD_BYTES * directory.fileCount();
-    long contentBytes = directory.depth() == Depth.CONTENT ? directory.sizeBytes() : 0;
-    Depth depth =
-        treeBytes > getFreeBytes()
-            ? Depth.CHILDREN
-            : treeBytes + contentBytes <= getFreeBytes() && coldPaths.contains(directory.path())
-                ? directory.depth()
-                : Depth.TREES;
-    missingBytes += treeBytes + contentBytes;
-    return List.of(new Want.Walk(directory.id(), PathSelection.ALL, depth));
+  private void addSubtreeMiss(WalkStep.Directory directory) {
+    if (coldPaths.contains(directory.path())) {
+      addWholeMiss(
+          createWalkMiss(directory.id(), directory, directory.depth()), directory.fileCount());
+      return;
+    }
+    boolean fitsTrees =
+        undeliverableBytes + estimateBytes(directory, Depth.TREES) <= readAheadBytes;
+    addPartialMiss(
+        createWalkMiss(directory.id(), directory, fitsTrees ? Depth.TREES : Depth.CHILDREN));
   }
 
-  private long getFreeBytes() {
-    return fetchBuffer.getFreeBytes() - missingBytes;
+  private void addPartialMiss(Miss miss) {
+    if (undeliverableBytes <= readAheadBytes) {
+      hasPartialMiss = true;
+      undeliverableBytes += miss.sizeBytes();
+      missingIds.add(miss.id());
+      misses.add(miss);
+    }
+  }
+
+  /** Behind a partial miss, content that the cache would have to hold waits for the next pass. */
+  private void addWholeMiss(Miss miss, long fileCount) {
+    if (hasPartialMiss && undeliverableBytes + miss.sizeBytes() > readAheadBytes / 2) {
+      return;
+    }
+    undeliverableBytes += hasPartialMiss ? miss.sizeBytes() : 0;
+    missingFileCount += fileCount;
+    missingBytes += miss.sizeBytes();
+    missingIds.add(miss.id());
+    misses.add(miss);
   }
 }

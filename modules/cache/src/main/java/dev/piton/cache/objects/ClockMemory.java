@@ -82,6 +82,11 @@ public final class ClockMemory implements ObjectMemory {
   }
 
   @Override
+  public long getCapacityBytes() {
+    return capacityBytes;
+  }
+
+  @Override
   public synchronized void evictAll() {
     entries.clear();
     queue.clear();

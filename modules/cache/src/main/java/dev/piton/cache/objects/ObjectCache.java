@@ -2,27 +2,37 @@ package dev.piton.cache.objects;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.piton.cache.log.LogKey;
+import dev.piton.cache.log.ObjectLog;
+import dev.piton.cache.log.Run;
 import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
 import dev.piton.model.Digest;
-import dev.piton.model.Encoder;
 import dev.piton.model.Manifest;
 import dev.piton.model.ManifestId;
+import dev.piton.model.ObjectFrames;
 import dev.piton.model.ObjectId;
 import dev.piton.model.StoredObject;
+import dev.piton.model.TreeId;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.BiConsumer;
 import java.util.function.Function;
-import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Verified objects in memory, over an optional disk. Any object may be evicted at any time.
- * Thread-safe.
+ * Verified objects in the heap, over an optional disk. With a disk, the page cache is the memory
+ * for content, and the heap holds parsed trees and the objects of recent lands. Any object may be
+ * evicted at any time. Thread-safe.
  */
 public final class ObjectCache implements AutoCloseable {
   private static final int MAX_MANIFEST_ID_COUNT = 16_384;
+
+  /** Enough for 7 million objects, whatever the heap. */
+  private static final long MIN_INDEX_BYTES = 256 << 20;
+
+  /** The tag of a frame that maps a large blob to its manifest. No kind of object has it. */
+  private static final int MANIFEST_ID_TAG = 0x80;
 
   public final LongAdder memoryHitCount = new LongAdder();
   public final LongAdder diskHitCount = new LongAdder();
@@ -31,10 +41,11 @@ public final class ObjectCache implements AutoCloseable {
   private final Cache<BlobId, ManifestId> manifestIds =
       Caffeine.newBuilder().maximumSize(MAX_MANIFEST_ID_COUNT).executor(Runnable::run).build();
 
-  private volatile IntConsumer admissionListener = _ -> {};
-  private volatile Runnable lossListener = () -> {};
+  private final LongAdder admittedBytes = new LongAdder();
+  private final AtomicBoolean hasLostMemory = new AtomicBoolean();
   private final ObjectMemory memory;
-  private final @Nullable DiskCache disk;
+  private final long diskBytes;
+  private final @Nullable ObjectLog log;
   private final Function<StoredObject, CachedObject> verifier;
 
   /** There is no disk if {@code diskDirectory} is null or {@code diskBytes} is 0. */
@@ -44,41 +55,78 @@ public final class ObjectCache implements AutoCloseable {
       long diskBytes,
       Function<StoredObject, CachedObject> verifier) {
     this.memory = memory;
+    this.diskBytes = diskBytes;
     this.verifier = verifier;
-    disk = diskDirectory != null && diskBytes > 0 ? new DiskCache(diskDirectory, diskBytes) : null;
+    log =
+        diskDirectory != null && diskBytes > 0
+            ? new ObjectLog(
+                diskDirectory, diskBytes, Math.max(MIN_INDEX_BYTES, memory.getCapacityBytes()))
+            : null;
   }
 
   public @Nullable CachedObject findObject(ObjectId id) {
     CachedObject cached = memory.findObject(id);
     if (cached != null) {
       memoryHitCount.increment();
+      if (log != null) {
+        log.recordUse(LogKey.ofObject(id));
+      }
       return cached;
     }
-    cached = disk == null ? null : disk.readObject(id);
-    if (cached != null) {
-      diskHitCount.increment();
-      memory.addObject(cached);
+    byte[] frame = log == null ? null : log.readFrames(LogKey.ofObject(id));
+    if (frame == null) {
+      return null;
     }
+    diskHitCount.increment();
+    StoredObject object = new StoredObject(id, ObjectFrames.copyPayload(frame, 0));
+    if (id instanceof BlobId) {
+      return new CachedObject(object, null);
+    }
+    cached = CachedObject.verify(object);
+    memory.addObject(cached);
     return cached;
   }
 
-  /** Counts as a use of the object, but not as a hit. */
-  public @Nullable CachedObject findInMemory(ObjectId id) {
-    return memory.findObject(id);
+  /** Returns the frames of a tree and of all its content, if the disk holds them as an extent. */
+  public byte @Nullable [] findExtent(TreeId id) {
+    byte[] frames = log == null ? null : log.readFrames(LogKey.ofExtent(id));
+    if (frames != null) {
+      diskHitCount.add(ObjectFrames.countFrames(frames));
+    }
+    return frames;
   }
 
-  public boolean hasDisk() {
-    return disk != null;
-  }
-
-  /** Looks only in memory, and counts as neither a hit nor a use. */
+  /** Looks only in the heap, and counts as neither a hit nor a use. */
   public @Nullable CachedObject peekObject(ObjectId id) {
     return memory.peekObject(id);
   }
 
-  /** Does not count as a use of an object that is in memory. */
+  /** Reads nothing, and counts as neither a hit nor a use. */
   public boolean hasObject(ObjectId id) {
-    return peekObject(id) != null || findObject(id) != null;
+    return peekObject(id) != null || (log != null && log.findSize(LogKey.ofObject(id)) > 0);
+  }
+
+  public boolean hasExtent(TreeId id) {
+    return log != null && log.findSize(LogKey.ofExtent(id)) > 0;
+  }
+
+  /**
+   * Keeps the object past its next eviction, without reading the disk. Returns the capacity that it
+   * takes, or 0 if it is absent.
+   */
+  public int retainObject(ObjectId id) {
+    int sizeBytes = log == null ? 0 : log.retainFrames(LogKey.ofObject(id));
+    CachedObject cached = sizeBytes > 0 ? null : memory.findObject(id);
+    if (cached == null) {
+      return sizeBytes;
+    }
+    writeObject(cached.object());
+    return cached.estimateHeapBytes();
+  }
+
+  /** As {@link #retainObject}, for the extent of {@code id}. */
+  public int retainExtent(TreeId id) {
+    return log == null ? 0 : log.retainFrames(LogKey.ofExtent(id));
   }
 
   /** Returns the cached copy, or else {@code object} once it is verified. */
@@ -87,33 +135,74 @@ public final class ObjectCache implements AutoCloseable {
     return cached != null ? cached : verifier.apply(object);
   }
 
+  /** As {@link StoredObject#decode}, without hashing what this cache has verified. */
+  public byte[] decodeContent(StoredObject object) {
+    if (log != null && log.hasPayload(LogKey.ofObject(object.id()), object.encoded())) {
+      return object.decodeVerified();
+    }
+    CachedObject cached = peekObject(object.id());
+    return cached == null ? object.decode() : cached.object().decodeVerified();
+  }
+
+  /** Adds an object that is about to be read, such as a new one, to the heap and the disk. */
   public void admitObject(CachedObject cached) {
-    if (memory.addObject(cached)) {
-      admissionListener.accept(cached.estimateHeapBytes());
-      indexObject(cached.object(), disk == null ? (_, _) -> {} : disk::writeRecord);
+    if (addToMemory(cached)) {
+      writeObject(cached.object());
+      indexManifest(cached.object());
     }
   }
 
   /**
-   * Makes sure that the disk holds {@code object} past its next eviction. It may wait for the disk.
+   * Takes the objects of {@code walk} so far. The heap gets those that the disk does not take, and
+   * unless {@code isBulk}, all but blobs.
    */
-  public void retainObject(StoredObject object) {
-    indexObject(object, disk == null ? (_, _) -> {} : disk::retainRecord);
+  public void admitWalk(WalkRecorder walk, boolean isBulk) {
+    Run run = log == null ? null : walk.buildRun(log);
+    // A disk that is smaller than the heap would evict first.
+    boolean isOnDisk =
+        log != null && (run == null || log.appendRun(run)) && diskBytes > memory.getCapacityBytes();
+    // Parents last: a walk that found a parent early would request its children again.
+    for (CachedObject cached : walk.getObjects().reversed()) {
+      if (!isOnDisk || !(isBulk || cached.object().id() instanceof BlobId)) {
+        addToMemory(cached);
+      }
+      indexManifest(cached.object());
+    }
+    walk.clearObjects();
   }
 
-  /** Passes the key and the value of each disk record of {@code object} to {@code writer}. */
-  private void indexObject(StoredObject object, BiConsumer<byte[], byte[]> writer) {
-    writer.accept(object.id().toKey(), object.encoded());
-    if (object.id() instanceof ManifestId id) {
-      BlobId blob = Manifest.decode(object).blob();
-      manifestIds.put(blob, id);
-      writer.accept(encodeDigest(blob), encodeDigest(id));
+  private boolean addToMemory(CachedObject cached) {
+    boolean isNew = memory.addObject(cached);
+    admittedBytes.add(isNew ? cached.estimateHeapBytes() : 0);
+    return isNew;
+  }
+
+  private void writeObject(StoredObject object) {
+    writeFrame(LogKey.ofObject(object.id()), object.encoded());
+  }
+
+  private void writeFrame(LogKey key, byte[] payload) {
+    if (log != null && log.findSize(key) == 0) {
+      log.appendRun(Run.ofFrame(key, payload));
     }
   }
 
-  /** One byte shorter than the key of an object, so that no release takes the record for one. */
-  private static byte[] encodeDigest(ObjectId id) {
-    return new Encoder(Digest.SIZE_BYTES).writeDigest(id.digest()).toByteArray();
+  private void indexManifest(StoredObject object) {
+    if (object.id() instanceof ManifestId id) {
+      retainManifestId(Manifest.decode(object).blob(), id);
+    }
+  }
+
+  /** Lets {@link #findBlob} find a large blob for as long as its manifest is retained. */
+  public void retainManifestId(BlobId blob, ManifestId manifest) {
+    manifestIds.put(blob, manifest);
+    if (log != null && log.retainFrames(createManifestKey(blob)) == 0) {
+      writeFrame(createManifestKey(blob), manifest.digest().toBytes());
+    }
+  }
+
+  private static LogKey createManifestKey(BlobId blob) {
+    return new LogKey(MANIFEST_ID_TAG, blob.digest(), false);
   }
 
   /** Returns the reference to a blob whose only object or whose manifest is cached. */
@@ -123,9 +212,9 @@ public final class ObjectCache implements AutoCloseable {
       return BlobRef.of(single.object());
     }
     ManifestId manifestId = manifestIds.getIfPresent(id);
-    byte[] record = manifestId != null || disk == null ? null : disk.readRecord(encodeDigest(id));
-    if (record != null && record.length == Digest.SIZE_BYTES) {
-      manifestId = new ManifestId(Digest.fromBytes(record, 0));
+    byte[] frame = manifestId != null || log == null ? null : log.readFrames(createManifestKey(id));
+    if (frame != null) {
+      manifestId = new ManifestId(Digest.fromBytes(frame, ObjectFrames.HEADER_BYTES));
     }
     CachedObject cached = manifestId == null ? null : findObject(manifestId);
     Manifest manifest = cached == null ? null : Manifest.decode(cached.object());
@@ -134,38 +223,49 @@ public final class ObjectCache implements AutoCloseable {
         : null;
   }
 
-  /**
-   * @param onAdmission gets the size of each new object, which may evict others
-   * @param onLoss runs after a fault of the disk or {@link #evictMemory} has lost objects
-   */
-  public void setListeners(IntConsumer onAdmission, Runnable onLoss) {
-    admissionListener = onAdmission;
-    lossListener = onLoss;
-    if (disk != null) {
-      disk.setLossListener(onLoss);
+  public boolean hasHealthyDisk() {
+    return log != null && log.isHealthy();
+  }
+
+  /** Paces background work by the disk, so that its objects are not refused. */
+  public void awaitDisk() {
+    if (log != null) {
+      log.awaitQueueSpace();
     }
   }
 
-  /** Returns a number that changes whenever the disk evicts objects. */
-  public long getDiskEvictionCount() {
-    return disk == null ? 0 : disk.getEvictionCount();
+  /** Returns how much the cache can hold now. */
+  public long getCapacityBytes() {
+    return Math.max(memory.getCapacityBytes(), hasHealthyDisk() ? diskBytes : 0);
+  }
+
+  /** Returns a sum that grows by the capacity between two chances of an object to be evicted. */
+  public long getTurnoverBytes() {
+    return log == null ? admittedBytes.sum() : log.getTurnoverBytes();
+  }
+
+  /** Returns true once after objects were lost in any other way than by eviction. */
+  public boolean takeLoss() {
+    return log == null ? hasLostMemory.getAndSet(false) : log.takeLoss();
   }
 
   public void evictMemory() {
     memory.evictAll();
-    if (disk == null) {
-      lossListener.run();
-    }
+    hasLostMemory.set(true);
   }
 
   public long getMemoryBytes() {
     return memory.getSizeBytes();
   }
 
+  public long getDiskBytes() {
+    return log == null ? 0 : log.getSizeBytes();
+  }
+
   @Override
   public void close() {
-    if (disk != null) {
-      disk.close();
+    if (log != null) {
+      log.close();
     }
   }
 }

@@ -16,5 +16,7 @@ public interface ObjectMemory {
 
   long getSizeBytes();
 
+  long getCapacityBytes();
+
   void evictAll();
 }

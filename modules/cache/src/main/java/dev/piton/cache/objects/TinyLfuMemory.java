@@ -8,8 +8,10 @@ import org.jspecify.annotations.Nullable;
 /** Keeps the most frequently used objects, so that a scan of history does not evict the tip. */
 public final class TinyLfuMemory implements ObjectMemory {
   private final Cache<ObjectId, CachedObject> objects;
+  private final long capacityBytes;
 
   public TinyLfuMemory(long capacityBytes) {
+    this.capacityBytes = capacityBytes;
     objects =
         Caffeine.newBuilder()
             .maximumWeight(capacityBytes)
@@ -36,6 +38,11 @@ public final class TinyLfuMemory implements ObjectMemory {
   @Override
   public long getSizeBytes() {
     return objects.policy().eviction().orElseThrow().weightedSize().orElseThrow();
+  }
+
+  @Override
+  public long getCapacityBytes() {
+    return capacityBytes;
   }
 
   @Override

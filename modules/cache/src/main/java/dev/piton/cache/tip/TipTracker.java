@@ -47,12 +47,6 @@ public final class TipTracker {
     return recentUntil.isExpired() ? null : newest;
   }
 
-  /** Returns the newer of the newest tip and the feed's position, which is set first. */
-  public Tip getWarmingTip() {
-    Tip position = feedPosition;
-    return position == null ? newestTip : Tip.selectNewer(newestTip, position);
-  }
-
   public boolean hasFeed() {
     return feedPosition != null;
   }

@@ -58,25 +58,6 @@ class DiskCacheTest {
     Files.delete(directory);
   }
 
-  @Test
-  void staysWithinItsCapacityAndKeepsTheNewestObjects() throws Exception {
-    Random random = new Random(7);
-    List<StoredObject> objects = new ArrayList<>();
-    try (DiskGenerations disk = new DiskGenerations(directory, 16 << 20)) {
-      for (int index = 0; index < 1000; index++) {
-        byte[] content = new byte[64 << 10];
-        random.nextBytes(content);
-        objects.add(StoredObject.create(ObjectKind.BLOB, content));
-        disk.writeRecord(objects.getLast().id().toKey(), objects.getLast().encoded());
-      }
-      assertThat(disk.readRecord(objects.getFirst().id().toKey())).isNull();
-      assertThat(disk.readRecord(objects.get(850).id().toKey()).encoded())
-          .isEqualTo(objects.get(850).encoded());
-    }
-    assertThat(listFiles().stream().mapToLong(file -> file.toFile().length()).sum())
-        .isLessThan(17 << 20);
-  }
-
   private long countRequestsOfOneRun() {
     try (CacheRepository host =
         HostCache.open(origin, new CacheOptions(MEMORY_BYTES, directory, 1 << 30))) {

@@ -6,6 +6,7 @@ import dev.piton.api.Want;
 import dev.piton.model.Codec;
 import dev.piton.model.CorruptDataException;
 import dev.piton.model.Digest;
+import dev.piton.model.ObjectFrames;
 import dev.piton.model.ObjectId;
 import dev.piton.model.ObjectKind;
 import dev.piton.model.PitonException;
@@ -14,10 +15,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +27,6 @@ public final class FetchProtocol {
   public static final String PATH = "/v1/fetch";
   private static final int END_TAG = 0;
   private static final int ERROR_TAG = 0xff;
-  private static final int FRAME_HEADER_BYTES = ObjectId.KEY_BYTES + Integer.BYTES;
 
   /**
    * @param skipCount the number of leading objects to omit. The order is fixed, so any node can
@@ -51,19 +48,8 @@ public final class FetchProtocol {
    */
   public static void serveRequest(Repository repository, Request request, OutputStream output)
       throws IOException {
-    AtomicLong objectCount = new AtomicLong();
-    RequestContext context = RequestContext.getCurrent();
-    byte[] header = new byte[FRAME_HEADER_BYTES];
+    ResponseSink sink = new ResponseSink(output);
     try {
-      Consumer<StoredObject> sink =
-          object -> {
-            if (objectCount.get() == 0) {
-              // A response of one object has no other reservation.
-              context.holdMemory(object.encoded().length);
-            }
-            objectCount.incrementAndGet();
-            writeObject(object, header, output);
-          };
       if (request.skipCount() == 0) {
         repository.fetch(request.wants(), sink);
       } else {
@@ -73,7 +59,7 @@ public final class FetchProtocol {
     } catch (UncheckedIOException e) {
       throw e.getCause();
     } catch (PitonException e) {
-      if (objectCount.get() == 0) {
+      if (!sink.hasStarted) {
         throw e;
       }
       output.write(ERROR_TAG);
@@ -81,16 +67,45 @@ public final class FetchProtocol {
     }
   }
 
-  private static void writeObject(StoredObject object, byte[] header, OutputStream output) {
-    ByteBuffer.wrap(header)
-        .put(0, (byte) object.id().kind().getCode())
-        .putInt(ObjectId.KEY_BYTES, object.encoded().length);
-    object.id().digest().writeTo(header, 1);
-    try {
-      output.write(header);
-      output.write(object.encoded());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+  private static final class ResponseSink implements ObjectFrames.Sink {
+    private final RequestContext context = RequestContext.getCurrent();
+    private final byte[] header = new byte[ObjectFrames.HEADER_BYTES];
+    private final OutputStream output;
+    boolean hasStarted;
+
+    ResponseSink(OutputStream output) {
+      this.output = output;
+    }
+
+    @Override
+    public void accept(StoredObject object) {
+      ObjectId id = object.id();
+      ObjectFrames.writeHeader(id.kind().getCode(), id.digest(), object.encoded().length, header, 0);
+      beginFrames(object.encoded().length);
+      writeBytes(header);
+      writeBytes(object.encoded());
+    }
+
+    @Override
+    public void acceptFrames(byte[] frames) {
+      beginFrames(frames.length);
+      writeBytes(frames);
+    }
+
+    private void beginFrames(int sizeBytes) {
+      if (!hasStarted) {
+        // A response of one object has no other reservation.
+        context.holdMemory(sizeBytes);
+        hasStarted = true;
+      }
+    }
+
+    private void writeBytes(byte[] bytes) {
+      try {
+        output.write(bytes);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
     }
   }
 

@@ -1,0 +1,15 @@
+package dev.piton.cache.fetch;
+
+/** Where a load passes its objects while the upstream's response is still arriving. */
+interface Delivery {
+  /** For a load that only fills the cache, as far as it may read ahead. */
+  Delivery NONE = () -> false;
+
+  /** Sends what the buffer and the cache hold, and returns whether the fetch has advanced. */
+  boolean deliverObjects();
+
+  /** Returns whether {@link #deliverObjects} can wait for a client. */
+  default boolean mayBlock() {
+    return false;
+  }
+}

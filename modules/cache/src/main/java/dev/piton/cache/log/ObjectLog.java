@@ -1,0 +1,178 @@
+package dev.piton.cache.log;
+
+import dev.piton.api.Deadline;
+import dev.piton.io.DiskReads;
+import dev.piton.model.ObjectFrames;
+import dev.piton.model.StoredObject;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.TimeoutException;
+import java.util.function.IntUnaryOperator;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Verified objects on a disk that never fails a request. Every read is checked against the checksum
+ * that its bytes had when they were appended. A read that fails or times out is a miss, and an
+ * append is queued or refused. Thread-safe.
+ */
+public final class ObjectLog implements AutoCloseable {
+  static final int MAX_READ_BYTES = ObjectFrames.HEADER_BYTES + StoredObject.MAX_ENCODED_BYTES;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(ObjectLog.class);
+  private static final long MAX_QUEUED_BYTES = 32 << 20;
+  private static final int SEGMENT_COUNT = 64;
+  private static final long MIN_SEGMENT_BYTES = 64 << 10;
+  private static final long MAX_SEGMENT_BYTES = 256 << 20;
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration QUEUE_POLL_INTERVAL = Duration.ofMillis(2);
+
+  /** A retained range survives a turn of the log that ends before it is retained again. */
+  private static final int RETAINED_USE_COUNT = 2;
+
+  private final DiskReads reads = new DiskReads(READ_TIMEOUT);
+  private final SegmentTable table;
+  private final LogWriter writer;
+
+  /** The log holds less than {@code capacityBytes} if its index would pass {@code maxIndexBytes}. */
+  public ObjectLog(Path directory, long capacityBytes, long maxIndexBytes) {
+    table =
+        new SegmentTable(
+            directory,
+            Math.clamp(capacityBytes / SEGMENT_COUNT, MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES));
+    writer = new LogWriter(table, capacityBytes, maxIndexBytes / LogIndex.BYTES_PER_ENTRY);
+    try {
+      table.loadSegments();
+    } catch (IOException e) {
+      LOGGER.warn("cannot load the disk cache in directory={}: {}", directory, e.toString());
+    }
+    writer.start();
+  }
+
+  /** Returns the frames of {@code key}, and counts as a use. */
+  public byte @Nullable [] readFrames(LogKey key) {
+    LogEntry entry = findEntry(key, useCount -> useCount + 1);
+    Segment segment = entry == null ? null : table.findSegment(entry.segment());
+    if (entry == null || segment == null) {
+      return null;
+    }
+    try {
+      byte[] frames = readRange(segment, entry);
+      if (frames != null
+          && LogEntry.computeChecksum(frames, 0, frames.length) != entry.checksum()) {
+        throw new IOException("the checksum at offset=" + entry.offset() + " does not match");
+      }
+      return frames != null && ObjectFrames.startsWith(frames, key.tag(), key.digest())
+          ? frames
+          : null;
+    } catch (TimeoutException _) {
+      return null;
+    } catch (IOException e) {
+      writer.reportDamage(segment, e.toString());
+      return null;
+    }
+  }
+
+  /** Only a read that would wait for the device pays for the hand-off to another thread. */
+  private byte @Nullable [] readRange(Segment segment, LogEntry entry)
+      throws IOException, TimeoutException {
+    Optional<byte[]> cached =
+        reads.runInlineRead(
+            () -> Optional.ofNullable(segment.tryRead(entry.offset(), entry.length())));
+    return cached.isPresent()
+        ? cached.get()
+        : reads
+            .runOffloadedRead(
+                () -> Optional.ofNullable(segment.readBlocking(entry.offset(), entry.length())))
+            .orElse(null);
+  }
+
+  /** Returns the size of the key's frames, or 0 if it is absent. It reads only the index. */
+  public int findSize(LogKey key) {
+    LogEntry entry = findEntry(key, IntUnaryOperator.identity());
+    return entry == null ? 0 : entry.length();
+  }
+
+  public void recordUse(LogKey key) {
+    findEntry(key, useCount -> useCount + 1);
+  }
+
+  /** As {@link #findSize}, and keeps the frames past their next eviction. */
+  public int retainFrames(LogKey key) {
+    LogEntry entry = findEntry(key, useCount -> Math.max(useCount, RETAINED_USE_COUNT));
+    return entry == null ? 0 : entry.length();
+  }
+
+  /** Returns whether the log's frame of {@code key} has the checksum of {@code payload}'s. */
+  public boolean hasPayload(LogKey key, byte[] payload) {
+    LogEntry entry = findEntry(key, IntUnaryOperator.identity());
+    if (entry == null) {
+      return false;
+    }
+    byte[] header = new byte[ObjectFrames.HEADER_BYTES];
+    ObjectFrames.writeHeader(key.tag(), key.digest(), payload.length, header, 0);
+    CRC32C checksum = new CRC32C();
+    checksum.update(header);
+    checksum.update(payload);
+    return (int) checksum.getValue() == entry.checksum();
+  }
+
+  private @Nullable LogEntry findEntry(LogKey key, IntUnaryOperator useUpdate) {
+    return isReadable() ? table.index.findEntry(key.computeHash(), useUpdate) : null;
+  }
+
+  private boolean isReadable() {
+    return reads.getStallTime().compareTo(READ_TIMEOUT) < 0;
+  }
+
+  /** Returns false while reads or writes hang or fail. */
+  public boolean isHealthy() {
+    return isReadable()
+        && writer.isAccepting()
+        && writer.getTimeSinceWrite().compareTo(WRITE_TIMEOUT) < 0;
+  }
+
+  /** Never waits. Returns false if the disk is unhealthy or too far behind. */
+  public boolean appendRun(Run run) {
+    if (!isHealthy() || table.queuedBytes.get() >= MAX_QUEUED_BYTES) {
+      writer.hasLostEntries.set(true);
+      return false;
+    }
+    table.appendRun(run);
+    writer.wakeIfBehind();
+    return true;
+  }
+
+  /** Waits while the queue is half full, which leaves the other half to requests. */
+  public void awaitQueueSpace() {
+    while (table.queuedBytes.get() > MAX_QUEUED_BYTES / 2 && isHealthy()) {
+      Deadline.after(QUEUE_POLL_INTERVAL).sleepUntilExpired();
+    }
+  }
+
+  /** Returns true once after a fault or a refused append, as soon as the disk is healthy. */
+  public boolean takeLoss() {
+    return isHealthy() && writer.hasLostEntries.getAndSet(false);
+  }
+
+  /** Returns how far eviction has advanced. It reaches each range once in the log's capacity. */
+  public long getTurnoverBytes() {
+    return table.turnoverBytes.get();
+  }
+
+  public long getSizeBytes() {
+    return table.getSizeBytes();
+  }
+
+  @Override
+  public void close() {
+    writer.close();
+    table.closeSegments();
+    reads.close();
+  }
+}

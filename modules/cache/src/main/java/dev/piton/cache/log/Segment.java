@@ -1,0 +1,145 @@
+package dev.piton.cache.log;
+
+import dev.piton.io.BlockingCalls;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/** One append-only file of frames, whose end may still be in the heap. Thread-safe. */
+@SuppressWarnings("NonAtomicVolatileUpdate") // The table's lock orders the updates.
+final class Segment {
+  static final String SUFFIX = ".frames";
+
+  private record Handles(NonblockingFile nonblocking, FileChannel blocking) {}
+
+  final int number;
+  final Path path;
+  final SegmentIndex index;
+
+  /** With the unwritten runs. Changed under the lock of the {@link SegmentTable}, as is {@link #entryCount}. */
+  volatile int sizeBytes;
+
+  volatile int entryCount;
+
+  private final NavigableMap<Integer, byte[]> unwrittenRuns = new ConcurrentSkipListMap<>();
+  private volatile int writtenBytes;
+
+  /** Opened by the first blocking read. */
+  private final AtomicReference<@Nullable Handles> handles = new AtomicReference<>();
+
+  /** The reads in progress, and 1 until {@link #close}. The last one closes the handles. */
+  private final AtomicInteger referenceCount = new AtomicInteger(1);
+
+  Segment(Path directory, int number, int sizeBytes) {
+    this.number = number;
+    this.sizeBytes = sizeBytes;
+    writtenBytes = sizeBytes;
+    path = directory.resolve(number + SUFFIX);
+    index = new SegmentIndex(directory.resolve(number + SegmentIndex.SUFFIX), number);
+  }
+
+  void addRun(byte[] bytes) {
+    unwrittenRuns.put(sizeBytes, bytes);
+    sizeBytes += bytes.length;
+  }
+
+  /** Frees the runs that end at or before {@code offset}, which the file now holds. */
+  void markWritten(int offset) {
+    writtenBytes = offset;
+    unwrittenRuns.headMap(offset).clear();
+  }
+
+  /** Returns the range if the heap or the page cache has all of it. */
+  byte @Nullable [] tryRead(int offset, int length) {
+    Map.Entry<Integer, byte[]> run = offset < writtenBytes ? null : unwrittenRuns.floorEntry(offset);
+    if (run != null && offset + length <= run.getKey() + run.getValue().length) {
+      byte[] bytes = new byte[length];
+      System.arraycopy(run.getValue(), offset - run.getKey(), bytes, 0, length);
+      return bytes;
+    }
+    Handles current = handles.get();
+    if (current == null || !tryAcquire()) {
+      return null;
+    }
+    try {
+      return current.nonblocking().tryRead(offset, length);
+    } finally {
+      release();
+    }
+  }
+
+  /**
+   * Reads a written range, and waits for the disk. An interrupt would close the file for all.
+   *
+   * @return null if the segment is closed
+   */
+  byte @Nullable [] readBlocking(int offset, int length) throws IOException {
+    if (!tryAcquire()) {
+      return null;
+    }
+    try {
+      FileChannel file = openHandles().blocking();
+      ByteBuffer bytes = ByteBuffer.allocate(length);
+      while (bytes.hasRemaining()) {
+        if (file.read(bytes, (long) offset + bytes.position()) < 0) {
+          throw new EOFException("file=" + path + " ends before offset=" + (offset + length));
+        }
+      }
+      return bytes.array();
+    } finally {
+      release();
+    }
+  }
+
+  private Handles openHandles() throws IOException {
+    Handles current = handles.get();
+    if (current != null) {
+      return current;
+    }
+    FileChannel blocking = FileChannel.open(path);
+    Handles opened = new Handles(new NonblockingFile(path), blocking);
+    current = handles.compareAndExchange(null, opened);
+    if (current == null) {
+      return opened;
+    }
+    closeHandles(opened);
+    return current;
+  }
+
+  private boolean tryAcquire() {
+    return referenceCount.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;
+  }
+
+  private void release() {
+    Handles current = referenceCount.decrementAndGet() == 0 ? handles.get() : null;
+    if (current != null) {
+      // The last close of a deleted file frees its blocks, which waits for the disk.
+      var _ = BlockingCalls.startCall(() -> closeHandles(current));
+    }
+  }
+
+  private static boolean closeHandles(Handles opened) throws IOException {
+    opened.nonblocking().close();
+    opened.blocking().close();
+    return true;
+  }
+
+  /** Call it once. */
+  void close() {
+    release();
+  }
+
+  void deleteFiles() throws IOException {
+    index.deleteFile();
+    Files.deleteIfExists(path);
+  }
+}

@@ -1,0 +1,5 @@
+/**
+ * A cache's disk: append-only segments of frames, and their index. See docs/storage.md and
+ * journal/cache-storage.md.
+ */
+package dev.piton.cache.log;

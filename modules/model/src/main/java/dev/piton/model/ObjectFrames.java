@@ -1,0 +1,60 @@
+package dev.piton.model;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.function.Consumer;
+
+/**
+ * The form of an object in the response to a fetch and on a cache's disk: a tag, which is the code
+ * of its kind, its digest, the length of its encoding in 4 bytes, and the encoding.
+ */
+public final class ObjectFrames {
+  public static final int HEADER_BYTES = ObjectId.KEY_BYTES + Integer.BYTES;
+
+  /** A sink that can take the objects of a fetch without a call for each. */
+  public interface Sink extends Consumer<StoredObject> {
+    /** {@code frames} is one or more whole frames. */
+    void acceptFrames(byte[] frames);
+  }
+
+  private ObjectFrames() {}
+
+  public static void writeHeader(
+      int tag, Digest digest, int payloadBytes, byte[] output, int offset) {
+    output[offset] = (byte) tag;
+    digest.writeTo(output, offset + 1);
+    ByteBuffer.wrap(output).putInt(offset + ObjectId.KEY_BYTES, payloadBytes);
+  }
+
+  /** Returns whether the first frame has {@code tag} and {@code digest}. */
+  public static boolean startsWith(byte[] frames, int tag, Digest digest) {
+    return frames[0] == (byte) tag && Digest.fromBytes(frames, 1).equals(digest);
+  }
+
+  public static byte[] copyPayload(byte[] frames, int offset) {
+    return Arrays.copyOfRange(frames, offset + HEADER_BYTES, findEnd(frames, offset));
+  }
+
+  public static int countFrames(byte[] frames) {
+    int count = 0;
+    for (int offset = 0; offset < frames.length; offset = findEnd(frames, offset)) {
+      count++;
+    }
+    return count;
+  }
+
+  /** Passes whole {@code frames} to {@code sink}, as they are if it is a {@link Sink}. */
+  public static void sendFrames(byte[] frames, Consumer<StoredObject> sink) {
+    if (sink instanceof Sink frameSink) {
+      frameSink.acceptFrames(frames);
+      return;
+    }
+    for (int offset = 0; offset < frames.length; offset = findEnd(frames, offset)) {
+      sink.accept(new StoredObject(ObjectId.fromKey(frames, offset), copyPayload(frames, offset)));
+    }
+  }
+
+  private static int findEnd(byte[] frames, int offset) {
+    return offset + HEADER_BYTES + ByteBuffer.wrap(frames).getInt(offset + ObjectId.KEY_BYTES);
+  }
+}
