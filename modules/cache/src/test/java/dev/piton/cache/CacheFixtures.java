@@ -17,6 +17,7 @@ import dev.piton.testing.InMemoryRepository;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
@@ -53,6 +54,19 @@ public final class CacheFixtures {
                 directory + "/x" + index % 3 + "/y" + index % 5 + "/z" + index % 2 + "/f" + index,
                 directory + index))
         .toList();
+  }
+
+  /** Returns every {@code step}th of {@code fileCount} files of 8 KB, in directories of 25. */
+  public static List<FileEdit> createLargeFiles(int fileCount, int step, Random random) {
+    List<FileEdit> edits = new ArrayList<>();
+    for (int index = 0; index < fileCount; index += step) {
+      byte[] content = new byte[8000];
+      random.nextBytes(content);
+      String path = "src/m" + index / 250 + "/p" + index / 25 % 10 + "/f" + index;
+      edits.add(
+          new FileEdit.Write(RepositoryPath.of(path), new FileEdit.Inline(content), null, null));
+    }
+    return edits;
   }
 
   public static Want.Walk createWalk(Tip tip, String... paths) {

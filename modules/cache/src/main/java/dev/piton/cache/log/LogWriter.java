@@ -94,7 +94,7 @@ final class LogWriter implements AutoCloseable {
   void reportDamage(Segment segment, String cause) {
     if (table.dropSegment(segment)) {
       hasLostEntries.set(true);
-      LOGGER.warn("dropping file={} of the disk cache: {}", segment.path, cause);
+      LOGGER.warn("dropping the disk cache segment in file={}: {}", segment.path, cause);
     }
   }
 

@@ -11,7 +11,7 @@ import java.util.List;
 
 /**
  * The entries of one segment, in a file of blocks: a count, that many entries (key hash, offset,
- * length, checksum), and the CRC32C of both. A block is written only after its frames are durable,
+ * length, checksum), and the CRC32C of both xor the segment's number. A block is written only after its frames are durable,
  * so the index that a restart reads names no frame that a power loss took. Thread-safe.
  */
 final class SegmentIndex {
@@ -44,7 +44,7 @@ final class SegmentIndex {
       block.putLong(entry.keyHash()).putInt(entry.offset()).putInt(entry.length());
       block.putInt(entry.checksum());
     }
-    block.putInt(LogEntry.computeChecksum(block.array(), 0, block.position()));
+    block.putInt(LogEntry.computeChecksum(block.array(), 0, block.position()) ^ segment);
     Files.write(path, block.array(), StandardOpenOption.CREATE, StandardOpenOption.APPEND);
     synchronized (this) {
       unsavedEntries.subList(0, entries.size()).clear();
@@ -72,14 +72,14 @@ final class SegmentIndex {
     return entries;
   }
 
-  private static boolean hasIntactBlock(ByteBuffer input) {
+  private boolean hasIntactBlock(ByteBuffer input) {
     int start = input.position();
     long count = input.remaining() < Integer.BYTES ? 0 : input.getInt(start);
     long length = Integer.BYTES + ENTRY_BYTES * count;
     return count > 0
         && length + Integer.BYTES <= input.remaining()
         && input.getInt(start + (int) length)
-            == LogEntry.computeChecksum(input.array(), start, (int) length);
+            == (LogEntry.computeChecksum(input.array(), start, (int) length) ^ segment);
   }
 
   void deleteFile() throws IOException {

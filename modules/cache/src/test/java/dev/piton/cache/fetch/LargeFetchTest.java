@@ -1,0 +1,186 @@
+package dev.piton.cache.fetch;
+
+import static dev.piton.cache.CacheFixtures.awaitLatch;
+import static dev.piton.cache.CacheFixtures.createLargeFiles;
+import static dev.piton.cache.CacheFixtures.createWalk;
+import static dev.piton.cache.CacheFixtures.fetchIds;
+import static dev.piton.cache.CacheFixtures.runConcurrently;
+import static dev.piton.testing.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piton.api.Repository;
+import dev.piton.api.Tip;
+import dev.piton.api.Want;
+import dev.piton.cache.CacheOptions;
+import dev.piton.cache.HostCache;
+import dev.piton.io.FileOperations;
+import dev.piton.model.ObjectFrames;
+import dev.piton.model.ObjectId;
+import dev.piton.model.StoredObject;
+import dev.piton.testing.InMemoryRepository;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Fetches that exceed a host's memory many times. */
+class LargeFetchTest {
+  private static final int FILE_COUNT = 3000;
+
+  @TempDir Path directory;
+  private final InMemoryRepository origin = new InMemoryRepository();
+  private final Random random = new Random(1);
+
+  @Test
+  void coldFetchIsOneStreamThatIsDeliveredAsItArrives() {
+    Want walk = createWalk(landFiles(), "src");
+    try (HostCache host = openHost()) {
+      List<Long> loadedBytes = new ArrayList<>();
+      host.fetch(List.of(walk), _ -> loadedBytes.add(host.getStatus().upstreamBytes()));
+
+      assertThat(loadedBytes.getFirst()).isLessThan(loadedBytes.getLast() / 8);
+      assertThat(fetchIds(host, walk)).isEqualTo(fetchIds(origin, walk));
+      assertThat(host.getStatus().upstreamRequests()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void fetchAfterScatteredChangesLoadsOnlyThoseInThreeRequests() {
+    try (HostCache host = openHost()) {
+      fetchIds(host, createWalk(landFiles(), "src"));
+      long loadedBytes = host.getStatus().upstreamBytes();
+      Want walk = createWalk(landScatteredChanges(), "src");
+
+      assertThat(fetchIds(host, walk)).isEqualTo(fetchIds(origin, walk));
+      assertThat(host.getStatus().upstreamRequests()).isEqualTo(1 + 3);
+      assertThat(host.getStatus().upstreamBytes()).isLessThan(loadedBytes * 5 / 4);
+    }
+  }
+
+  @Test
+  void scatteredSubtreesBecomeExtentsAgain() {
+    try (HostCache host = openHost()) {
+      Want first = createWalk(landFiles(), "src");
+      fetchIds(host, first);
+      int writeCount = countWrites(host, first);
+      assertThat(writeCount).isLessThan(FILE_COUNT / 10);
+      Want second = createWalk(landScatteredChanges(), "src");
+
+      assertThat(countWrites(host, second)).isGreaterThan(2 * writeCount);
+      waitUntil(() -> countWrites(host, second) <= writeCount);
+      assertThat(fetchIds(host, second)).isEqualTo(fetchIds(origin, second));
+    }
+  }
+
+  @Test
+  void stampedeFollowsOneStream() {
+    Want walk = createWalk(landFiles(), "src");
+    try (HostCache host = openHost()) {
+      List<List<ObjectId>> responses = runConcurrently(16, _ -> fetchIds(host, walk));
+
+      assertThat(responses).containsOnly(fetchIds(origin, walk));
+      assertThat(host.getStatus().upstreamObjects()).isLessThan(2L * responses.getFirst().size());
+    }
+  }
+
+  @Test
+  void stalledClientOfAStreamBlocksNoOtherFetch() throws Exception {
+    Want walk = createWalk(landFiles(), "src");
+    CountDownLatch stallStart = new CountDownLatch(1);
+    CountDownLatch stallEnd = new CountDownLatch(1);
+    try (HostCache host = openHost()) {
+      List<ObjectId> stalledIds = new ArrayList<>();
+      FutureTask<?> stalled =
+          new FutureTask<>(
+              () ->
+                  host.fetch(
+                      List.of(walk),
+                      object -> {
+                        stallStart.countDown();
+                        awaitLatch(stallEnd);
+                        stalledIds.add(object.id());
+                      }),
+              null);
+      Thread.startVirtualThread(stalled);
+      awaitLatch(stallStart);
+
+      List<ObjectId> ids = fetchIds(host, walk);
+      stallEnd.countDown();
+      stalled.get();
+
+      assertThat(ids).isEqualTo(fetchIds(origin, walk)).isEqualTo(stalledIds);
+    }
+  }
+
+  @Property(tries = 12, seed = "4")
+  void concurrentFetchesThroughTwoSmallCachesEqualTheOrigins(@ForAll long seed) throws IOException {
+    Random sizes = new Random(seed);
+    random.setSeed(seed);
+    InMemoryRepository repository = new InMemoryRepository();
+    Path root = Files.createTempDirectory("large-fetch");
+    try (HostCache upper = openSmallHost(repository, root.resolve("upper"), sizes);
+        HostCache lower = openSmallHost(upper, root.resolve("lower"), sizes)) {
+      for (int step : List.of(1, 7, 101)) {
+        Tip tip = repository.landFiles(createLargeFiles(1000, step, random));
+        List<Want> walks =
+            List.of(
+                createWalk(tip, "src"),
+                createWalk(tip, ""),
+                createWalk(tip, "src/m1", "src/m3/p2"),
+                createWalk(tip, "src/m0/p1", "src/m3"));
+
+        runConcurrently(
+            8,
+            index ->
+                assertThat(fetchIds(lower, walks.get(index % 4)))
+                    .isEqualTo(fetchIds(repository, walks.get(index % 4))));
+      }
+    }
+    FileOperations.deleteRecursively(root);
+  }
+
+  private static HostCache openSmallHost(Repository upstream, Path diskDirectory, Random sizes) {
+    long diskBytes = sizes.nextInt(4) == 0 ? 0 : 1L << sizes.nextInt(16, 26);
+    return HostCache.open(
+        upstream, new CacheOptions(1L << sizes.nextInt(10, 24), diskDirectory, diskBytes));
+  }
+
+  private HostCache openHost() {
+    return HostCache.open(origin, new CacheOptions(1 << 20, directory, 1 << 30));
+  }
+
+  private Tip landFiles() {
+    return origin.landFiles(createLargeFiles(FILE_COUNT, 1, random));
+  }
+
+  private Tip landScatteredChanges() {
+    return origin.landFiles(createLargeFiles(FILE_COUNT, 37, random));
+  }
+
+  private static int countWrites(Repository repository, Want want) {
+    AtomicInteger writeCount = new AtomicInteger();
+    repository.fetch(
+        List.of(want),
+        new ObjectFrames.Sink() {
+          @Override
+          public void accept(StoredObject object) {
+            writeCount.incrementAndGet();
+          }
+
+          @Override
+          public void acceptFrames(byte[] frames) {
+            writeCount.incrementAndGet();
+          }
+        });
+    return writeCount.get();
+  }
+}

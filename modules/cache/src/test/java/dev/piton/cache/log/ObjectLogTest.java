@@ -1,0 +1,234 @@
+package dev.piton.cache.log;
+
+import static dev.piton.testing.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piton.io.FileOperations;
+import dev.piton.model.ObjectFrames;
+import dev.piton.model.ObjectKind;
+import dev.piton.model.StoredObject;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ObjectLogTest {
+  private static final long CAPACITY_BYTES = 16 << 20;
+
+  @TempDir Path directory;
+  private final Random random = new Random(1);
+
+  @Test
+  void staysWithinItsCapacityAndKeepsTheNewestObjects() throws IOException {
+    List<StoredObject> objects = new ArrayList<>();
+    try (ObjectLog log = openLog()) {
+      for (int index = 0; index < 1000; index++) {
+        objects.add(appendBlob(log, 64 << 10));
+      }
+    }
+
+    try (ObjectLog log = openLog()) {
+      assertThat(readPayload(log, objects.getFirst())).isNull();
+      assertThat(objects.subList(780, 1000)).allMatch(object -> isReadable(log, object));
+    }
+    assertThat(listFiles("").stream().mapToLong(file -> file.toFile().length()).sum())
+        .isLessThan(17 << 20);
+  }
+
+  @Test
+  void keepsWhatIsReadWhileAScanPassesThrough() {
+    try (ObjectLog log = openLog()) {
+      // The first fill whole segments, and the others share theirs with unused objects.
+      List<StoredObject> popular = new ArrayList<>();
+      for (int index = 0; index < 64; index++) {
+        StoredObject object = appendBlob(log, 64 << 10);
+        if (index < 16 || index % 4 == 0) {
+          popular.add(object);
+        }
+      }
+
+      for (int round = 0; round < 8; round++) {
+        assertThat(popular).allMatch(object -> isReadable(log, object));
+        for (int index = 0; index < 128; index++) {
+          appendBlob(log, 64 << 10);
+        }
+        waitUntil(() -> log.getSizeBytes() <= CAPACITY_BYTES);
+      }
+    }
+  }
+
+  @Test
+  void evictsWhenItsIndexIsFull() {
+    try (ObjectLog log = new ObjectLog(directory, 1 << 20, 1000 * LogIndex.BYTES_PER_ENTRY)) {
+      StoredObject first = appendBlob(log, 100);
+      for (int index = 0; index < 3000; index++) {
+        appendBlob(log, 100);
+      }
+
+      waitUntil(() -> log.findSize(LogKey.ofObject(first.id())) == 0);
+    }
+  }
+
+  @Property(tries = 40, seed = "3")
+  void damageGivesMissesAndNeverWrongBytes(@ForAll long seed) throws IOException {
+    random.setSeed(seed);
+    directory = Files.createTempDirectory("object-log");
+    List<StoredObject> objects;
+    try (ObjectLog log = openLog()) {
+      objects = Stream.generate(() -> appendBlob(log, 1 + random.nextInt(20_000))).limit(100).toList();
+    }
+    List<Path> files = listFiles("");
+    damageFile(files.get(random.nextInt(files.size())), files.get(random.nextInt(files.size())));
+
+    try (ObjectLog log = openLog()) {
+      for (StoredObject object : objects) {
+        byte[] payload = readPayload(log, object);
+        assertThat(payload == null || Arrays.equals(payload, object.encoded())).isTrue();
+        if (payload == null) {
+          assertThat(log.findSize(LogKey.ofObject(object.id()))).isZero();
+        }
+      }
+      // One segment has at most half of them.
+      assertThat(objects.stream().filter(object -> isReadable(log, object))).hasSizeGreaterThan(50);
+    }
+    FileOperations.deleteRecursively(directory);
+  }
+
+  private void damageFile(Path path, Path otherPath) throws IOException {
+    byte[] otherBytes = Files.readAllBytes(otherPath);
+    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+      long offset = random.nextLong(file.length());
+      file.seek(offset);
+      switch (random.nextInt(5)) {
+        case 0 -> file.setLength(offset);
+        case 1 -> file.write(new byte[4096]);
+        case 2 -> Files.delete(path);
+        case 3 -> {
+          file.seek(0);
+          file.write(otherBytes);
+        }
+        default -> {
+          int value = file.read();
+          file.seek(offset);
+          file.write(value ^ 1 << random.nextInt(8));
+        }
+      }
+    }
+  }
+
+  @Test
+  void damageWhileItRunsIsReportedAsALoss() throws IOException {
+    StoredObject object;
+    try (ObjectLog log = openLog()) {
+      object = appendBlob(log, 1000);
+    }
+    try (ObjectLog log = openLog()) {
+      assertThat(isReadable(log, object)).isTrue();
+      Files.write(listFiles(Segment.SUFFIX).getFirst(), new byte[2000]);
+
+      assertThat(readPayload(log, object)).isNull();
+      assertThat(log.takeLoss()).isTrue();
+    }
+  }
+
+  @Test
+  void failedWriteLeavesMissesAndRefusesAppends() throws IOException {
+    try (ObjectLog log = openLog()) {
+      // Each write of this device fails with ENOSPC.
+      Files.createSymbolicLink(directory.resolve(1 + Segment.SUFFIX), Path.of("/dev/full"));
+      StoredObject object = appendBlob(log, 1000);
+
+      waitUntil(() -> readPayload(log, object) == null);
+      assertThat(log.appendRun(Run.ofFrame(LogKey.ofObject(object.id()), object.encoded())))
+          .isFalse();
+    }
+  }
+
+  @Test
+  void hungReadIsAMissAndLaterReadsDoNotWait() throws Exception {
+    StoredObject object;
+    try (ObjectLog log = openLog()) {
+      object = appendBlob(log, 1000);
+    }
+    try (ObjectLog log = openLog()) {
+      // Opening a FIFO blocks until it has a writer.
+      Path file = listFiles(Segment.SUFFIX).getFirst();
+      Files.delete(file);
+      assertThat(new ProcessBuilder("mkfifo", file.toString()).start().waitFor()).isZero();
+
+      assertThat(readPayload(log, object)).isNull();
+      waitUntil(() -> !log.isHealthy());
+      assertThat(log.findSize(LogKey.ofObject(object.id()))).isZero();
+
+      try (RandomAccessFile _ = new RandomAccessFile(file.toFile(), "rw")) {
+        waitUntil(log::isHealthy);
+      }
+    }
+  }
+
+  @Test
+  void deletesTheFilesOfAnEarlierRelease() throws IOException {
+    Files.writeString(directory.resolve("000012.blob"), "RocksDB");
+
+    openLog().close();
+
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void indexFindsEveryLiveEntryAsItGrows() {
+    long[] hashes = random.longs(300_000).map(hash -> hash | 1).toArray();
+    try (LogIndex index = new LogIndex(segment -> segment % 3 != 0)) {
+      for (int number = 0; number < hashes.length; number++) {
+        index.putEntry(new LogEntry(hashes[number], number, number, 1 << 20, -number, number % 4));
+      }
+
+      for (int number = 0; number < hashes.length; number++) {
+        assertThat(index.findEntry(hashes[number], IntUnaryOperator.identity()))
+            .isEqualTo(
+                number % 3 == 0
+                    ? null
+                    : new LogEntry(hashes[number], number, number, 1 << 20, -number, number % 4));
+      }
+    }
+  }
+
+  private ObjectLog openLog() {
+    return new ObjectLog(directory, CAPACITY_BYTES, 1 << 20);
+  }
+
+  private StoredObject appendBlob(ObjectLog log, int sizeBytes) {
+    byte[] content = new byte[sizeBytes];
+    random.nextBytes(content);
+    StoredObject object = StoredObject.create(ObjectKind.BLOB, content);
+    log.awaitQueueSpace();
+    assertThat(log.appendRun(Run.ofFrame(LogKey.ofObject(object.id()), object.encoded()))).isTrue();
+    return object;
+  }
+
+  private static byte[] readPayload(ObjectLog log, StoredObject object) {
+    byte[] frame = log.readFrames(LogKey.ofObject(object.id()));
+    return frame == null ? null : ObjectFrames.copyPayload(frame, 0);
+  }
+
+  private static boolean isReadable(ObjectLog log, StoredObject object) {
+    return Arrays.equals(readPayload(log, object), object.encoded());
+  }
+
+  private List<Path> listFiles(String suffix) throws IOException {
+    return FileOperations.listDirectory(directory).stream()
+        .filter(file -> file.toString().endsWith(suffix))
+        .sorted()
+        .toList();
+  }
+}
