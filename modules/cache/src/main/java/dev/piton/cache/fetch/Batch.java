@@ -84,7 +84,7 @@ final class Batch {
         count < MAX_FRONTIER_STEP_COUNT && sizeBytes < CLAIM_BYTES && pendingSteps.hasNext();
         count++) {
       if (pendingSteps.next() instanceof WalkStep.Read step) {
-        claimObject(step.id());
+        var _ = claimObject(step.id());
         sizeBytes += MissScanner.estimateBytes(step);
       }
     }
