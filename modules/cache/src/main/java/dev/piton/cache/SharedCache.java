@@ -63,11 +63,7 @@ public final class SharedCache extends CacheRepository {
       ObjectCache objects,
       CacheOptions options,
       FeedSource servedFeed) {
-    super(
-        upstreamRepository,
-        objects,
-        FetchPolicy.WARM,
-        options.memoryBytes());
+    super(upstreamRepository, objects, FetchPolicy.WARM, options.memoryBytes());
     this.servedFeed = servedFeed;
     poller = new TipPoller(upstream, tips);
     history = new RecentHistory(options.memoryBytes() / 16);
@@ -199,7 +195,7 @@ public final class SharedCache extends CacheRepository {
   @Override
   boolean isReady() {
     return warmer.hasWarmedTip()
- || (readyDeadline.isExpired() && !warmer.isFillingColdCache(MAX_WARMING_TIME));
+        || (readyDeadline.isExpired() && !warmer.isFillingColdCache(MAX_WARMING_TIME));
   }
 
   @Override

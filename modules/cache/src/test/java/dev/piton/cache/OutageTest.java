@@ -187,7 +187,9 @@ class OutageTest {
         region.readObject(blob.id());
       }
 
-      waitUntil(() -> region.objects.getTurnoverBytes() >= 3 * DISK_BYTES / 2 && region.objects.getDiskBytes() <= DISK_BYTES);
+      waitUntil(() ->
+          region.objects.getTurnoverBytes() >= 3 * DISK_BYTES / 2
+              && region.objects.getDiskBytes() <= DISK_BYTES);
       waitUntil(() -> region.objects.hasObject(new BlobId(Digest.compute(content))));
     }
   }

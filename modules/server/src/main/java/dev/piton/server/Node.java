@@ -79,7 +79,9 @@ public final class Node {
       throws IOException {
     NodeConfig config = configFile.getValue();
     SSLContext tlsContext = TlsContexts.createNodeContext(config.keys());
-    try (HttpTransport transport = new HttpTransport(tlsContext, HttpTransport.ReceiveWindows.ofHeap(Runtime.getRuntime().maxMemory()))) {
+    try (HttpTransport transport =
+        new HttpTransport(
+            tlsContext, HttpTransport.ReceiveWindows.ofHeap(Runtime.getRuntime().maxMemory()))) {
       Node node = new Node(configFile, config, tlsContext, transport, hostRoutes);
       if (config.role() == Role.STORE) {
         node.discardUnmarkedState();

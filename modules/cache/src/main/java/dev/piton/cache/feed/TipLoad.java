@@ -121,7 +121,9 @@ final class TipLoad {
       List<TreePair> pairs =
           level.subList(start, Math.min(level.size(), start + MAX_TREE_REQUEST_COUNT));
       List<WalkStep.Read> trees =
-          pairs.stream().<WalkStep.Read>map(pair -> new WalkStep.Leaf(pair.step().id(), -1)).toList();
+          pairs.stream()
+              .<WalkStep.Read>map(pair -> new WalkStep.Leaf(pair.step().id(), -1))
+              .toList();
       heldBytes.addAndGet(preloader.loadSteps(trees, false, capacityBytes, this::recordProgress));
       for (TreePair pair : pairs) {
         expandPair(pair, children);

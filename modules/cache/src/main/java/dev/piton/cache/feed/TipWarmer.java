@@ -49,7 +49,9 @@ public final class TipWarmer implements Runnable {
     hasStartedEmpty = objects.getDiskBytes() == 0;
   }
 
-  /** {@code tip} is the feed's position, so the warmer requests nothing that the feed will bring. */
+  /**
+   * {@code tip} is the feed's position, so the warmer requests nothing that the feed will bring.
+   */
   public void requestTip(Tip tip) {
     requestedTip = tip;
   }

@@ -37,7 +37,10 @@ final class Compactor {
   }
 
   synchronized void requestExtent(TreeId id) {
-    if (objects.hasHealthyDisk() && queue.size() < MAX_QUEUED_COUNT && queue.add(id) && !isRunning) {
+    if (objects.hasHealthyDisk()
+        && queue.size() < MAX_QUEUED_COUNT
+        && queue.add(id)
+        && !isRunning) {
       isRunning = true;
       Thread.startVirtualThread(this::drainQueue);
     }

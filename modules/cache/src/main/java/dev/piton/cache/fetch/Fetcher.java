@@ -232,8 +232,7 @@ public final class Fetcher {
     }
 
     /** Loads at least the walk's next object, with which {@code steps} start. */
-    private void fillBuffer(
-        FetchBuffer fetchBuffer, Iterable<WalkStep> steps, Delivery delivery) {
+    private void fillBuffer(FetchBuffer fetchBuffer, Iterable<WalkStep> steps, Delivery delivery) {
       ObjectId nextId = requireNonNull(walker.getNextId());
       if (!(nextId instanceof BlobId)) {
         tips.awaitFeed();

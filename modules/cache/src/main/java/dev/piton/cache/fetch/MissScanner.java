@@ -177,7 +177,8 @@ final class MissScanner {
     switch (step) {
       case WalkStep.Leaf _ -> addWholeMiss(createSingleMiss(step), 1);
       case WalkStep.Chunks _ ->
-          addPartialMiss(new Miss(step.id(), List.of(new Want.Single(step.id())), UNKNOWN_SIZE_BYTES));
+          addPartialMiss(
+              new Miss(step.id(), List.of(new Want.Single(step.id())), UNKNOWN_SIZE_BYTES));
       case WalkStep.Header header ->
           addPathsMiss(header.id(), RepositoryPath.ROOT, header.paths(), header.depth());
       case WalkStep.Directory directory when isWholeSubtree(directory) -> addSubtreeMiss(directory);

@@ -53,7 +53,7 @@ final class Evictor {
 
   /**
    * Lowers the use count of each current entry of {@code segment}. Returns the outermost used ones,
-   * each followed by the current entries inside it.
+   * each followed by the entries inside it.
    */
   private List<List<LogEntry>> takeUsedRanges(Segment segment) throws IOException {
     List<List<LogEntry>> ranges = new ArrayList<>();
@@ -66,6 +66,12 @@ final class Evictor {
             .toList()) {
       LogEntry current = table.index.findEntry(saved.keyHash(), IntUnaryOperator.identity());
       if (current == null || !current.hasLocationOf(saved)) {
+        if (saved.offset() < usedEnd) {
+          // The newer copy may be evicted, and a kept extent must keep its objects findable.
+          LogEntry restored = saved.withUseCount(current == null ? 0 : current.useCount());
+          table.index.putEntry(restored);
+          ranges.getLast().add(restored);
+        }
         continue;
       }
       table.index.findEntry(saved.keyHash(), useCount -> useCount - 1);
@@ -87,7 +93,8 @@ final class Evictor {
     if (bytes != null) {
       table.appendRun(
           new Run(
-              bytes, range.stream().map(entry -> entry.moveTo(0, entry.offset() - start)).toList()));
+              bytes,
+              range.stream().map(entry -> entry.moveTo(0, entry.offset() - start)).toList()));
       if (table.queuedBytes.get() > LogWriter.BURST_BYTES) {
         flushWrites.run();
       }

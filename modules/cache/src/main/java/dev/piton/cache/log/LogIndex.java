@@ -111,13 +111,15 @@ final class LogIndex implements AutoCloseable {
     /** Returns the index of the first word of the key's slot, or of the free slot for it. */
     private int findSlot(long keyHash) {
       int wordCount = words.capacity();
-      int index = SLOT_WORD_COUNT * (int) (((keyHash >>> 32) * (wordCount / SLOT_WORD_COUNT)) >>> 32);
+      int index =
+          SLOT_WORD_COUNT * (int) (((keyHash >>> 32) * (wordCount / SLOT_WORD_COUNT)) >>> 32);
       while (words.get(index) != 0 && words.get(index) != keyHash) {
         index = index + SLOT_WORD_COUNT == wordCount ? 0 : index + SLOT_WORD_COUNT;
       }
       return index;
     }
 
+    @SuppressWarnings("MustBeClosedChecker") // The next rebuild, or close, frees the arena.
     private void rebuildTable() {
       LongBuffer old = words;
       Arena oldArena = arena;

@@ -23,6 +23,9 @@ final class NonblockingFile {
   private static final long SYS_OPENAT = IS_ARM ? 56 : 257;
   private static final long SYS_CLOSE = IS_ARM ? 57 : 3;
   private static final long SYS_PREADV2 = IS_ARM ? 286 : 327;
+  private static final long SYS_FADVISE = IS_ARM ? 223 : 221;
+  private static final long FADV_RANDOM = 1;
+  private static final long FADV_WILLNEED = 3;
   private static final long AT_FDCWD = -100;
   private static final long O_CLOEXEC = 0x80000;
   private static final long RWF_NOWAIT = 8;
@@ -52,6 +55,14 @@ final class NonblockingFile {
       long name = arena.allocateFrom(path.toString()).address();
       descriptor = callKernel(SYS_OPENAT, AT_FDCWD, name, O_CLOEXEC, 0, 0, 0);
     }
+    // The kernel takes the few adjacent reads of a fetch for a long scan, and loads 3 times as
+    // much.
+    callKernel(SYS_FADVISE, descriptor, 0, 0, FADV_RANDOM, 0, 0);
+  }
+
+  /** Starts to load a range into the page cache. May wait for the disk. */
+  void startLoad(long offset, int length) {
+    callKernel(SYS_FADVISE, descriptor, offset, length, FADV_WILLNEED, 0, 0);
   }
 
   byte @Nullable [] tryRead(long offset, int length) {

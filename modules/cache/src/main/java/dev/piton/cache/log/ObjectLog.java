@@ -39,7 +39,9 @@ public final class ObjectLog implements AutoCloseable {
   private final SegmentTable table;
   private final LogWriter writer;
 
-  /** The log holds less than {@code capacityBytes} if its index would pass {@code maxIndexBytes}. */
+  /**
+   * The log holds less than {@code capacityBytes} if its index would pass {@code maxIndexBytes}.
+   */
   public ObjectLog(Path directory, long capacityBytes, long maxIndexBytes) {
     table =
         new SegmentTable(

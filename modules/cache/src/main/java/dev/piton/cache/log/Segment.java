@@ -19,19 +19,32 @@ import org.jspecify.annotations.Nullable;
 final class Segment {
   static final String SUFFIX = ".frames";
 
+  private static final int PAGE_BYTES = 4096;
+
+  /** Loading this much costs about as much as one more hand-off. */
+  private static final int MIN_READ_AHEAD_BYTES = 64 << 10;
+
+  private static final int MAX_READ_AHEAD_BYTES = 2 << 20;
+
   private record Handles(NonblockingFile nonblocking, FileChannel blocking) {}
 
   final int number;
   final Path path;
   final SegmentIndex index;
 
-  /** With the unwritten runs. Changed under the lock of the {@link SegmentTable}, as is {@link #entryCount}. */
+  /**
+   * With the unwritten runs. Changed under the lock of the {@link SegmentTable}, as is {@link
+   * #entryCount}.
+   */
   volatile int sizeBytes;
 
   volatile int entryCount;
 
   private final NavigableMap<Integer, byte[]> unwrittenRuns = new ConcurrentSkipListMap<>();
   private volatile int writtenBytes;
+
+  private int readAheadEnd;
+  private int readAheadBytes = MIN_READ_AHEAD_BYTES;
 
   /** Opened by the first blocking read. */
   private final AtomicReference<@Nullable Handles> handles = new AtomicReference<>();
@@ -60,7 +73,8 @@ final class Segment {
 
   /** Returns the range if the heap or the page cache has all of it. */
   byte @Nullable [] tryRead(int offset, int length) {
-    Map.Entry<Integer, byte[]> run = offset < writtenBytes ? null : unwrittenRuns.floorEntry(offset);
+    Map.Entry<Integer, byte[]> run =
+        offset < writtenBytes ? null : unwrittenRuns.floorEntry(offset);
     if (run != null && offset + length <= run.getKey() + run.getValue().length) {
       byte[] bytes = new byte[length];
       System.arraycopy(run.getValue(), offset - run.getKey(), bytes, 0, length);
@@ -87,17 +101,31 @@ final class Segment {
       return null;
     }
     try {
-      FileChannel file = openHandles().blocking();
+      Handles opened = openHandles();
+      FileChannel file = opened.blocking();
+      int aheadBytes = planReadAhead(offset, length);
+      opened.nonblocking().startLoad(offset, length + aheadBytes);
       ByteBuffer bytes = ByteBuffer.allocate(length);
       while (bytes.hasRemaining()) {
         if (file.read(bytes, (long) offset + bytes.position()) < 0) {
           throw new EOFException("file=" + path + " ends before offset=" + (offset + length));
         }
       }
+      // Otherwise the next read would find its pages still loading, and need a hand-off too.
+      file.read(ByteBuffer.allocate(1), offset + length + aheadBytes - 1L);
       return bytes.array();
     } finally {
       release();
     }
+  }
+
+  /** Doubles while each read of the device starts where the last one ended. */
+  private synchronized int planReadAhead(int offset, int length) {
+    boolean isSequential = offset <= readAheadEnd + PAGE_BYTES && offset + length >= readAheadEnd;
+    readAheadBytes =
+        isSequential ? Math.min(2 * readAheadBytes, MAX_READ_AHEAD_BYTES) : MIN_READ_AHEAD_BYTES;
+    readAheadEnd = offset + length + readAheadBytes;
+    return readAheadBytes;
   }
 
   private Handles openHandles() throws IOException {

@@ -11,8 +11,9 @@ import java.util.List;
 
 /**
  * The entries of one segment, in a file of blocks: a count, that many entries (key hash, offset,
- * length, checksum), and the CRC32C of both xor the segment's number. A block is written only after its frames are durable,
- * so the index that a restart reads names no frame that a power loss took. Thread-safe.
+ * length, checksum), and the CRC32C of both xor the segment's number. A block is written only after
+ * its frames are durable, so the index that a restart reads names no frame that a power loss took.
+ * Thread-safe.
  */
 final class SegmentIndex {
   static final String SUFFIX = ".index";
@@ -56,8 +57,9 @@ final class SegmentIndex {
     List<LogEntry> unsaved = listUnsavedEntries();
     List<LogEntry> entries = new ArrayList<>();
     try {
-      ByteBuffer input = ByteBuffer.wrap(Files.readAllBytes(path));
-      while (hasIntactBlock(input)) {
+      byte[] bytes = Files.readAllBytes(path);
+      ByteBuffer input = ByteBuffer.wrap(bytes);
+      while (hasIntactBlock(bytes, input.position())) {
         for (int count = input.getInt(); count > 0; count--) {
           entries.add(
               new LogEntry(
@@ -72,14 +74,14 @@ final class SegmentIndex {
     return entries;
   }
 
-  private boolean hasIntactBlock(ByteBuffer input) {
-    int start = input.position();
+  private boolean hasIntactBlock(byte[] bytes, int start) {
+    ByteBuffer input = ByteBuffer.wrap(bytes).position(start);
     long count = input.remaining() < Integer.BYTES ? 0 : input.getInt(start);
     long length = Integer.BYTES + ENTRY_BYTES * count;
     return count > 0
         && length + Integer.BYTES <= input.remaining()
         && input.getInt(start + (int) length)
-            == (LogEntry.computeChecksum(input.array(), start, (int) length) ^ segment);
+            == (LogEntry.computeChecksum(bytes, start, (int) length) ^ segment);
   }
 
   void deleteFile() throws IOException {

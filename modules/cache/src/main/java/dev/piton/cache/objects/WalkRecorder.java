@@ -75,7 +75,8 @@ public final class WalkRecorder {
         openExtents.push(new OpenExtent(directory.id(), objects.size() - 1, outerStepCount));
       }
     }
-    while (isInsideExtent() && openExtents.getFirst().outerStepCount() == walker.countPendingSteps()) {
+    while (isInsideExtent()
+        && openExtents.getFirst().outerStepCount() == walker.countPendingSteps()) {
       OpenExtent ended = openExtents.pop();
       extents.add(new Extent(ended.id(), ended.firstIndex(), objects.size()));
     }

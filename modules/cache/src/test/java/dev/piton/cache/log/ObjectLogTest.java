@@ -7,6 +7,7 @@ import dev.piton.io.FileOperations;
 import dev.piton.model.ObjectFrames;
 import dev.piton.model.ObjectKind;
 import dev.piton.model.StoredObject;
+import dev.piton.model.Tree;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -68,6 +69,33 @@ class ObjectLogTest {
   }
 
   @Test
+  void objectOfARetainedExtentOutlivesItsNewerCopy() {
+    StoredObject blob = StoredObject.create(ObjectKind.BLOB, new byte[] {1});
+    StoredObject tree = Tree.EMPTY.toObject();
+    LogKey extentKey = LogKey.ofExtent(Tree.EMPTY_ID);
+    Run extent =
+        new Run(2 * ObjectFrames.HEADER_BYTES + tree.encoded().length + blob.encoded().length);
+    extent.addFrame(LogKey.ofObject(tree.id()), tree.encoded());
+    extent.addFrame(LogKey.ofObject(blob.id()), blob.encoded());
+    extent.addRange(extentKey, 0);
+    try (ObjectLog log = openLog()) {
+      log.appendRun(extent);
+      appendBlob(log, 1 << 20);
+      log.appendRun(Run.ofFrame(LogKey.ofObject(blob.id()), blob.encoded()));
+
+      for (int round = 0; round < 3; round++) {
+        assertThat(log.retainFrames(extentKey)).isPositive();
+        for (int index = 0; index < 8; index++) {
+          appendBlob(log, 1 << 20);
+        }
+        waitUntil(() -> log.getSizeBytes() <= CAPACITY_BYTES);
+      }
+
+      assertThat(isReadable(log, blob)).isTrue();
+    }
+  }
+
+  @Test
   void evictsWhenItsIndexIsFull() {
     try (ObjectLog log = new ObjectLog(directory, 1 << 20, 1000 * LogIndex.BYTES_PER_ENTRY)) {
       StoredObject first = appendBlob(log, 100);
@@ -85,7 +113,8 @@ class ObjectLogTest {
     directory = Files.createTempDirectory("object-log");
     List<StoredObject> objects;
     try (ObjectLog log = openLog()) {
-      objects = Stream.generate(() -> appendBlob(log, 1 + random.nextInt(20_000))).limit(100).toList();
+      objects =
+          Stream.generate(() -> appendBlob(log, 1 + random.nextInt(20_000))).limit(100).toList();
     }
     List<Path> files = listFiles("");
     damageFile(files.get(random.nextInt(files.size())), files.get(random.nextInt(files.size())));

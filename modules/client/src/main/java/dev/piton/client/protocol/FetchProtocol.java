@@ -80,7 +80,8 @@ public final class FetchProtocol {
     @Override
     public void accept(StoredObject object) {
       ObjectId id = object.id();
-      ObjectFrames.writeHeader(id.kind().getCode(), id.digest(), object.encoded().length, header, 0);
+      ObjectFrames.writeHeader(
+          id.kind().getCode(), id.digest(), object.encoded().length, header, 0);
       beginFrames(object.encoded().length);
       writeBytes(header);
       writeBytes(object.encoded());
