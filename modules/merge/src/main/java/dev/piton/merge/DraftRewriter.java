@@ -128,7 +128,7 @@ public final class DraftRewriter implements Rewrites {
     return stageRevert(caller, id, onto, "preview");
   }
 
-  /** Returns a revert that {@link DraftUpdate.Publish} can list. */
+  /** Returns a revert that {@link dev.piton.api.DraftUpdate.Publish} can list. */
   public ChangesetId stageRevert(Caller caller, ChangesetId id, ChangesetId onto, String author) {
     return repository.getDrafts().stageDraft(caller, buildRevert(caller, id, onto, author));
   }
