@@ -118,7 +118,7 @@ public final class GitImporter {
       omissions.addCount(
           Omission.ORIGINAL_COMMITS,
           archiver.archiveImports(
-              main.getOriginalSequence(),
+              main.readOriginalSequence(repository),
               remainingCount -> listener.accept(getProgress(remainingCount))));
     }
   }

@@ -59,7 +59,7 @@ public final class MirrorAnchor {
 
   private Result anchorAt(ObjectId tip) throws IOException, InterruptedException {
     ResumePoint main = ResumePoint.read(repository, Retries.sendRequest(repository::readMain));
-    long sequence = main.getOriginalSequence();
+    long sequence = main.readOriginalSequence(repository);
     try (GitArchiver archiver = new GitArchiver(git, repository, caller, main.tip().sequence())) {
       archiver.archiveImports(sequence, _ -> {});
       archiver.awaitDerivation();

@@ -97,8 +97,21 @@ record ResumePoint(
   }
 
   /** Returns how many changesets were imported before the first land, and so keep their ids. */
-  long getOriginalSequence() {
-    return firstLandedSequence == null ? lastImportedSequence : firstLandedSequence - 1;
+  long readOriginalSequence(Repository repository) throws IOException {
+    long sequence = firstLandedSequence == null ? lastImportedSequence : firstLandedSequence - 1;
+    // A changeset with substituted names counts as a land here, and yet keeps its id.
+    for (int pageSize = 1; sequence < lastImportedSequence; pageSize = MAX_PAGE_SIZE) {
+      HistoryQuery query =
+          new HistoryQuery(
+              List.of(RepositoryPath.ROOT), sequence, lastImportedSequence, false, pageSize);
+      for (Changesets.Header header : Changesets.readHistory(repository, query)) {
+        if (header.changeset().description().gitCommit() == null) {
+          return sequence;
+        }
+        sequence++;
+      }
+    }
+    return sequence;
   }
 
   /** Returns the extensions of the changesets that are imported from here on. */

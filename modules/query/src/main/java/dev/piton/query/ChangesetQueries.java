@@ -35,10 +35,12 @@ final class ChangesetQueries {
   private static final long PATH_BYTES = 80;
 
   private final Repository repository;
+  private final GitIds gitIds;
   private final CursorCodec<RepositoryPath> showCursors;
 
   ChangesetQueries(Repository repository, String epoch) {
     this.repository = repository;
+    gitIds = new GitIds(repository);
     showCursors = CursorCodec.ofPaths("show", epoch);
   }
 
@@ -47,7 +49,7 @@ final class ChangesetQueries {
     ChangesetId id = cursor == null ? revision.resolveId(repository) : cursor.changeset();
     Changeset changeset = repository.readChangeset(id);
     Description description = changeset.description();
-    String gitId = GitIds.findGitId(repository, id);
+    String gitId = gitIds.findGitId(id);
     List<FileChange> changes =
         FileLists.readPage(
             repository,

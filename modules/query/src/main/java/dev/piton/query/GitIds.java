@@ -1,5 +1,6 @@
 package dev.piton.query;
 
+import dev.piton.api.Deadline;
 import dev.piton.api.Repository;
 import dev.piton.api.RequestContext;
 import dev.piton.model.Changeset;
@@ -11,30 +12,46 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Adds a Git id to a result that the caches must also serve without the stores. */
+/** Adds a Git id to a result that the caches must also serve without the stores. Thread-safe. */
 final class GitIds {
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
-  private GitIds() {}
+  /** While lookups fail, in an outage or a backfill, a result waits for one round trip only. */
+  private static final Duration DEGRADED_TIMEOUT = Duration.ofMillis(250);
+
+  private static final Duration DEGRADED_PERIOD = Duration.ofSeconds(10);
+
+  private final Repository repository;
+  private volatile Deadline degradedEnd = Deadline.after(Duration.ZERO);
+
+  GitIds(Repository repository) {
+    this.repository = repository;
+  }
 
   /** Returns null for genesis, and if no store provides the id well before the deadline. */
-  static @Nullable String findGitId(Repository repository, ChangesetId changeset) {
+  @Nullable String findGitId(ChangesetId changeset) {
     if (changeset.equals(Changeset.GENESIS_ID)) {
       return null;
     }
     RequestContext context = RequestContext.getCurrent();
-    long timeoutNanos = Math.min(TIMEOUT.toNanos(), context.getDeadline().getRemainingNanos() / 2);
+    Duration timeout = degradedEnd.isExpired() ? TIMEOUT : DEGRADED_TIMEOUT;
+    long timeoutNanos = Math.min(timeout.toNanos(), context.getDeadline().getRemainingNanos() / 2);
     CompletableFuture<Optional<String>> lookup =
-        CompletableFuture.supplyAsync(
-                () -> readGitId(repository, changeset), Thread::startVirtualThread)
+        CompletableFuture.supplyAsync(() -> readGitId(changeset), Thread::startVirtualThread)
             .completeOnTimeout(Optional.empty(), timeoutNanos, TimeUnit.NANOSECONDS);
-    return context.awaitWhileIdle(lookup, "a Git id").orElse(null);
+    Optional<String> id = context.awaitWhileIdle(lookup, "a Git id");
+    // A caller's short timeout says nothing about the stores.
+    if (id.isEmpty() && timeoutNanos == TIMEOUT.toNanos()) {
+      degradedEnd = Deadline.after(DEGRADED_PERIOD);
+    }
+    return id.orElse(null);
   }
 
-  private static Optional<String> readGitId(Repository repository, ChangesetId changeset) {
+  private Optional<String> readGitId(ChangesetId changeset) {
     try {
       return Optional.of(repository.getGitIndex().readCommit(changeset).id().toString());
     } catch (PitonException _) {
+      degradedEnd = Deadline.after(DEGRADED_PERIOD);
       return Optional.empty();
     }
   }

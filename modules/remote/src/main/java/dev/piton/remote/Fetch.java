@@ -1,6 +1,7 @@
 package dev.piton.remote;
 
 import dev.piton.api.Deadline;
+import dev.piton.api.GitObject;
 import dev.piton.api.RequestContext;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.MemoryLimitException;
@@ -17,12 +18,16 @@ import dev.piton.remote.wire.PacketWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The steps of one fetch request that both protocol versions share. Not thread-safe. */
 final class Fetch {
+  private static final int MAX_SMALL_DEPTH = 2;
   private static final Duration KEEP_ALIVE_INTERVAL = Duration.ofSeconds(2);
 
   private final GitObjects objects;
@@ -62,12 +67,7 @@ final class Fetch {
 
   CommitSelection selectCommits() {
     if (commits == null) {
-      ClientState client =
-          new ClientState(
-              haves,
-              wants.commits().isEmpty()
-                  ? List.of()
-                  : namespace.findCommits(List.copyOf(request.getShallows())));
+      ClientState client = readClientState();
       long excludedSequence =
           request.getExcludedRefs().stream().mapToLong(this::resolveExcludedRef).max().orElse(0);
       commits =
@@ -75,6 +75,29 @@ final class Fetch {
               CommitSelection.select(objects, request, client, wants.commits(), excludedSequence));
     }
     return commits;
+  }
+
+  /**
+   * A fetch of the tip, or of its parent too, is small whatever the client has, so it looks up no
+   * shallow commit. A reused workspace can then fetch a known commit without the stores.
+   */
+  private ClientState readClientState() {
+    List<GitId> ids = wants.commits().isEmpty() ? List.of() : List.copyOf(request.getShallows());
+    if (request.getDepth() == 0
+        || request.getDepth() > MAX_SMALL_DEPTH
+        || request.hasOption("deepen-relative")) {
+      return new ClientState(haves, namespace.findCommits(ids), Set.of());
+    }
+    List<CommitNode> cached = new ArrayList<>();
+    Set<GitId> unresolved = new HashSet<>();
+    for (GitId id : ids) {
+      if (objects.getIndex().peekObject(id) instanceof GitObject.Commit commit) {
+        cached.add(CommitNode.of(commit));
+      } else {
+        unresolved.add(id);
+      }
+    }
+    return new ClientState(haves, cached, unresolved);
   }
 
   /** libgit2 rejects a newline after these. */

@@ -17,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ImportedHistoryTest extends RemoteFixture {
+  private static final String HASH_OBJECT = "-C source hash-object --literally -w --stdin -t ";
   private static final long START_SECONDS = 1_700_000_000;
 
   @BeforeEach
@@ -129,6 +130,21 @@ class ImportedHistoryTest extends RemoteFixture {
   }
 
   @Test
+  void archivesTheCommitsAfterASubstitutedNameOfAnotherCluster() throws Exception {
+    String message = "m\n\nPiton-Changeset: " + "1".repeat(64) + "\n";
+    runGit(
+        "-C source fast-import --quiet",
+        "commit refs/heads/main\ncommitter C <c> 1 +0000\ndata %d\n%sM 100644 inline %s\ndata 0\n"
+            .formatted(message.length(), message, "%git%.GIT"));
+    addSignedCommit(runGit("-C source rev-parse main^{tree}"));
+    importBranch("source");
+
+    runGit("clone -q " + getUrl() + " a");
+
+    assertThat(runGit("-C a rev-list HEAD")).isEqualTo(runGit("-C source rev-list main"));
+  }
+
+  @Test
   void historyFromAShallowCloneIsShallow() throws Exception {
     runGit("-C source update-ref refs/heads/main " + createMerges(new Random(3)).getLast());
     runGit("clone -q --bare --depth=3 file://" + directory.resolve("source") + " shallow");
@@ -165,16 +181,19 @@ class ImportedHistoryTest extends RemoteFixture {
 
   /** A signed commit in Latin-1, whose tree has a legacy mode and an empty directory. */
   private void addMalformedCommit() throws Exception {
-    String hashObject = "-C source hash-object --literally -w --stdin -t ";
     String tree =
         "40000 empty\0"
-            + toRawId(runGit(hashObject + "tree", ""))
+            + toRawId(runGit(HASH_OBJECT + "tree", ""))
             + "100664 legacy\0"
-            + toRawId(runGit(hashObject + "blob", "legacy"));
+            + toRawId(runGit(HASH_OBJECT + "blob", "legacy"));
+    addSignedCommit(runGit(HASH_OBJECT + "tree", tree));
+  }
+
+  private void addSignedCommit(String tree) throws Exception {
     String commit =
         "tree %s\nparent %s\nauthor A <a> 1 +0000\ncommitter A <a> 1 +0000\nencoding latin1\ngpgsig x\n y\n\ncaf\u00e9\n"
-            .formatted(runGit(hashObject + "tree", tree), runGit("-C source rev-parse main"));
-    runGit("-C source update-ref refs/heads/main " + runGit(hashObject + "commit", commit));
+            .formatted(tree, runGit("-C source rev-parse main"));
+    runGit("-C source update-ref refs/heads/main " + runGit(HASH_OBJECT + "commit", commit));
   }
 
   private static String toRawId(String hex) {

@@ -57,6 +57,15 @@ class GitIdsTest extends ClusterTestBase {
   }
 
   @Test
+  void derivesTheDeepestPath() {
+    String path = "d/".repeat(2047) + "f";
+    ChangesetId landed = landOnTip(store, writeText(path, "1"));
+    ChangesetId draft = store.createDraft(ADMIN, createChange(landed, writeText(path, "2")));
+
+    assertThat(readId(1, draft)).isEqualTo(readId(2, draft)).isNotEqualTo(readId(0, landed));
+  }
+
+  @Test
   void idsSurviveASnapshotAndARestart() throws IOException {
     landOnTip(store, writeText("a", "1"));
     Path snapshot = directory.resolve("snapshot");

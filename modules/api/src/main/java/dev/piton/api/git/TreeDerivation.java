@@ -24,7 +24,9 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,28 +37,71 @@ import org.jspecify.annotations.Nullable;
 record TreeDerivation(Repository repository, GitRecords records) {
   private record BaseEntry(TreeValue value, GitId id) {}
 
-  /** {@code base} is a derived directory with similar entries, which only saves reads. */
+  /** A directory to derive. Its objects are loaded when its children are pushed. */
+  private record Frame(
+      TreeId id,
+      @Nullable TreeId base,
+      Map<TreeId, Tree> objects,
+      Map<String, BaseEntry> baseEntries) {
+    Frame(TreeId id, @Nullable TreeId base) {
+      this(id, base, new LinkedHashMap<>(), new HashMap<>());
+    }
+  }
+
+  /**
+   * {@code base} is a derived directory with similar entries, which only saves reads. A path may
+   * have 2,048 components, so the walk has its own stack.
+   */
   GitId deriveDirectory(TreeId id, @Nullable TreeId base) {
-    GitId gitId = records.findTreeId(id);
-    if (gitId != null) {
-      return gitId;
-    }
-    checkNotCancelled();
-    Map<TreeId, Tree> objects = new LinkedHashMap<>();
-    addShards(id, objects);
-    Map<String, BaseEntry> baseEntries = new HashMap<>();
-    if (base != null) {
-      addBaseEntries(base, objects, baseEntries);
-    }
-    List<GitTreeEntry> entries = new ArrayList<>();
-    objects.forEach((treeId, tree) -> {
-      if (!tree.hasShards()) {
-        GitTreeEntry.addEntries(tree, deriveIdList(treeId, tree, baseEntries), entries);
+    Deque<Frame> stack = new ArrayDeque<>(List.of(new Frame(id, base)));
+    while (!stack.isEmpty()) {
+      checkNotCancelled();
+      Frame frame = stack.getFirst();
+      if (!frame.objects().isEmpty()) {
+        finishDirectory(stack.removeFirst());
+      } else if (records.findTreeId(frame.id()) != null) {
+        stack.removeFirst();
+      } else {
+        pushChildren(frame, stack);
       }
-    });
-    gitId = GitId.compute(GitType.TREE, GitTreeEntry.formatTree(entries));
-    records.addDirectory(new GitObject.Directory(gitId, id));
-    return gitId;
+    }
+    return requireNonNull(records.findTreeId(id));
+  }
+
+  private void pushChildren(Frame frame, Deque<Frame> stack) {
+    addShards(frame.id(), frame.objects());
+    if (frame.base() != null) {
+      addBaseEntries(frame.base(), frame.objects(), frame.baseEntries());
+    }
+    frame
+        .objects()
+        .forEach((id, tree) -> {
+          if (tree.hasShards() || records.findIdList(id) != null) {
+            return;
+          }
+          for (Tree.Member entry : tree.members()) {
+            BaseEntry base = frame.baseEntries().get(entry.firstName());
+            TreeValue old = base == null ? null : base.value();
+            if (entry.value() instanceof TreeValue.Directory child && !child.equals(old)) {
+              stack.addFirst(
+                  new Frame(
+                      child.id(), old instanceof TreeValue.Directory value ? value.id() : null));
+            }
+          }
+        });
+  }
+
+  private void finishDirectory(Frame frame) {
+    List<GitTreeEntry> entries = new ArrayList<>();
+    frame
+        .objects()
+        .forEach((id, tree) -> {
+          if (!tree.hasShards()) {
+            GitTreeEntry.addEntries(tree, deriveIdList(id, tree, frame.baseEntries()), entries);
+          }
+        });
+    GitId id = GitId.compute(GitType.TREE, GitTreeEntry.formatTree(entries));
+    records.addDirectory(new GitObject.Directory(id, frame.id()));
   }
 
   GitId deriveBlob(BlobRef blob) {
@@ -105,10 +150,7 @@ record TreeDerivation(Repository repository, GitRecords records) {
     }
     return switch (value) {
       case TreeValue.File file -> deriveBlob(file.blob());
-      case TreeValue.Directory directory ->
-          deriveDirectory(
-              directory.id(),
-              base != null && base.value() instanceof TreeValue.Directory old ? old.id() : null);
+      case TreeValue.Directory directory -> requireNonNull(records.findTreeId(directory.id()));
       case TreeValue.Submodule submodule -> deriveSubmodule(submodule.commit());
     };
   }

@@ -22,13 +22,19 @@ public final class ClientState {
   private final NavigableSet<Long> haveSequences = new TreeSet<>();
   private final NavigableSet<Long> shallowSequences = new TreeSet<>();
 
-  /** Both lists have only the commits that this repository knows. */
-  public ClientState(List<CommitNode> haves, List<CommitNode> shallows) {
+  /**
+   * Both lists have only the commits that this repository knows.
+   *
+   * @param unresolvedShallows shallow commits that may be anywhere, so that no have implies another
+   */
+  public ClientState(
+      List<CommitNode> haves, List<CommitNode> shallows, Set<GitId> unresolvedShallows) {
+    shallowIds.addAll(unresolvedShallows);
     this.haves = List.copyOf(haves);
     this.shallows = List.copyOf(shallows);
     for (CommitNode have : haves) {
       haveIds.add(have.getId());
-      if (have.commit().isOnMain()) {
+      if (have.commit().isOnMain() && unresolvedShallows.isEmpty()) {
         haveSequences.add(have.getMainSequence());
       }
     }
