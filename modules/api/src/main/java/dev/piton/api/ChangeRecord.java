@@ -7,6 +7,7 @@ import dev.piton.model.ChangesetId;
 import dev.piton.model.Codec;
 import dev.piton.model.Decoder;
 import dev.piton.model.Encoder;
+import dev.piton.model.PitonException;
 import dev.piton.model.Text;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -166,6 +167,33 @@ public record ChangeRecord(
         .flatMap(member -> Stream.ofNullable(member.landing))
         .sorted(Comparator.comparingLong(DraftStatus.Landing::sequence))
         .toList();
+  }
+
+  /**
+   * Throws INVALID_REQUEST if a land of {@code draft} could bring to main what an amendment or a
+   * squash has kept off it. The conflict rule misses that, since neither lists a removed file.
+   *
+   * @param baseSequence that of the stack which would land
+   */
+  public void checkLandable(
+      ChangesetId draft, long baseSequence, Function<ChangesetId, Changeset> reader) {
+    int version = getMember(draft).version;
+    for (Member member : members) {
+      if (member.landing != null
+          && member.landing.sequence() > baseSequence
+          && Lineage.isSquash(reader.apply(member.landing.changeset()).description())) {
+        throw PitonException.invalidRequest(
+            "the change of draft=%s has already landed, squashed into changeset=%s; rebase the stack first"
+                .formatted(draft, member.landing.changeset()));
+      }
+      if (member.version > version
+          && member.state != DraftState.ABANDONED
+          && Lineage.findPredecessor(reader.apply(member.draft), Lineage.Kind.AMENDMENT) != null) {
+        throw PitonException.invalidRequest(
+            "draft=%s was amended; land draft=%s, or rebase the stack onto it"
+                .formatted(draft, getLatest().draft));
+      }
+    }
   }
 
   public DraftStatus getStatus(ChangesetId draft) {

@@ -26,6 +26,7 @@ import dev.piton.model.TreeId;
 import dev.piton.model.TreeValue;
 import dev.piton.query.read.DraftStack;
 import dev.piton.store.replication.LogClient;
+import dev.piton.store.storage.ChangeTable;
 import dev.piton.store.storage.DraftIndex;
 import dev.piton.store.storage.ObjectTable;
 import dev.piton.store.storage.PathHistory;
@@ -56,6 +57,7 @@ final class LandPreparer {
   private final ObjectTable objects;
   private final PathHistory history;
   private final DraftIndex drafts;
+  private final ChangeTable changes;
   private final LogClient logClient;
   private final Uploader uploader;
   private final ChangeResolver resolver;
@@ -65,6 +67,7 @@ final class LandPreparer {
     this.logClient = logClient;
     this.objects = storage.getObjects();
     this.drafts = storage.getDrafts();
+    this.changes = new ChangeTable(storage);
     this.history = storage.getHistory();
     this.uploader = uploader;
     this.resolver = new ChangeResolver(storage);
@@ -140,6 +143,7 @@ final class LandPreparer {
             .anyMatch(id -> drafts.readRow(id).state() != DraftState.OPEN)) {
       return new Settled(new LandResult.Conflict(conflicts));
     }
+    stack.drafts().forEach(header -> checkLandable(header.id(), stack.getBaseSequence()));
     Uploader.Staging staging = uploader.startStaging();
     if (request.squashMessage() != null) {
       ImportedCommit commit = squashStack(caller, stack, request.squashMessage(), staging);
@@ -172,6 +176,12 @@ final class LandPreparer {
               .forEachRemaining(file -> lowerPaths.add(file.path()));
         });
     return acceptLand(paths, stackPaths.size(), tip, commits, staging);
+  }
+
+  private void checkLandable(ChangesetId draft, long baseSequence) {
+    if (drafts.readRow(draft).state() != DraftState.OPEN) {
+      changes.readRecord(draft).checkLandable(draft, baseSequence, objects::readChangeset);
+    }
   }
 
   /** Returns the stack's net change, as a land of its top draft. */

@@ -119,6 +119,57 @@ class AmendAndSquashTest {
     assertThat(sendLand(request)).isEqualTo(400);
   }
 
+  @Test
+  void amendedDraftCannotLandAloneOrBelowAnother() throws IOException {
+    checkOut("lower");
+    writeFile("lower/secret", "token");
+    writeFile("lower/kept", "kept");
+    String lower = run(AGENT_TOKEN, "commit", "-m", "Add a secret");
+    writeFile("lower/upper", "upper");
+    String upper = run(AGENT_TOKEN, "commit", "-m", "Build on it");
+    run(AGENT_TOKEN, "update", "--rev", lower);
+    Files.delete(workspace.resolve("lower/secret"));
+    String amended = run(AGENT_TOKEN, "commit", "--amend");
+
+    assertThat(sendLand(Map.of("draft", lower, "idempotency_key", lower))).isEqualTo(400);
+    run(AGENT_TOKEN, "update", "--rev", upper);
+    assertThat(createCommand(QUEUE_TOKEN, "land").run().stderr()).contains("was amended", amended);
+
+    run(AGENT_TOKEN, "rebase", "--onto", amended);
+    run(QUEUE_TOKEN, "land");
+    assertThat(run(QUEUE_TOKEN, "ls", "lower")).contains("kept", "upper").doesNotContain("secret");
+  }
+
+  @Test
+  void earlierDraftOfASquashedChangeCannotLand() throws IOException {
+    checkOut("earlier");
+    writeFile("earlier/secret", "token");
+    String lower = run(AGENT_TOKEN, "commit", "-m", "Add a secret");
+    Files.delete(workspace.resolve("earlier/secret"));
+    writeFile("earlier/kept", "kept");
+    String rebased = rebaseAsQueue(run(AGENT_TOKEN, "commit", "-m", "Address the review"));
+    String landed = run(QUEUE_TOKEN, "land", "--draft", rebased, "--squash", "-m", "Add a file");
+
+    assertThat(createCommand(QUEUE_TOKEN, "land", "--draft", lower).run().stderr())
+        .contains("has already landed", landed);
+    assertThat(run(QUEUE_TOKEN, "ls", "earlier")).doesNotContain("secret");
+  }
+
+  @Test
+  void rerunOfAKeyedAmendmentMovesAnotherWorkspaceToIt() throws IOException {
+    checkOut("rerun");
+    writeFile("rerun/file", "token");
+    String first = run(AGENT_TOKEN, "commit", "-m", "Add a secret");
+    Object[] command = {"commit", "--amend", "--idempotency-key", "amendment"};
+    writeFile("rerun/file", "clean");
+    String amended = run(AGENT_TOKEN, command);
+    run(AGENT_TOKEN, "checkout", workspace, "rerun", "--clean", "--rev", first);
+    writeFile("rerun/file", "clean");
+
+    assertThat(run(AGENT_TOKEN, command)).isEqualTo(amended);
+    assertThat(run(AGENT_TOKEN, "status")).contains(amended).doesNotContain("rerun/file");
+  }
+
   private int sendLand(Map<String, Object> request) {
     return queue
         .sendRequest("POST", "/v1/land", JsonMapper.shared().writeValueAsBytes(request))

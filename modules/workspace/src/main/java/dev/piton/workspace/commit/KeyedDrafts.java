@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Caller;
 import dev.piton.api.KeyLookups;
+import dev.piton.api.Lineage;
 import dev.piton.api.Repository;
 import dev.piton.api.Revision;
 import dev.piton.api.StoredDraftKeys;
+import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Digest;
 import dev.piton.model.PitonException;
@@ -71,10 +73,12 @@ public final class KeyedDrafts {
   public static void tryMoveToResult(Workspace workspace, ChangesetId result) {
     Base base = workspace.getState().base();
     Repository repository = workspace.getRepository();
-    ChangesetId parent = requireNonNull(repository.readChangeset(result).parent());
+    Changeset changeset = repository.readChangeset(result);
+    ChangesetId parent = requireNonNull(changeset.parent());
     Long parentSequence = repository.readChangeset(parent).sequence();
     boolean followsBase =
         parent.equals(base.changeset())
+            || base.changeset().equals(Lineage.findPredecessor(changeset, Lineage.Kind.AMENDMENT))
             || (base.sequence() == null
                 ? result.equals(EarlierLands.findLanding(repository, base.changeset()))
                 : parentSequence != null && parentSequence > base.sequence());
