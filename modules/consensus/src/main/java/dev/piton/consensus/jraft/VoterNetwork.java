@@ -112,7 +112,12 @@ final class VoterNetwork {
       placement.reset(System.nanoTime());
       return;
     }
-    var leader = new LeaderPlacement.Leader(preference, roundTrips.getQuorumNanos(), pendingBytes);
+    var leader =
+        new LeaderPlacement.Leader(
+            preference,
+            roundTrips.getQuorumNanos(),
+            roundTrips.hearsQuorum(storage.getMembership()),
+            pendingBytes);
     placement
         .selectHandover(leader, roundTrips.listPeers(), System.nanoTime())
         .filter(handover ->

@@ -23,9 +23,6 @@ public final class LeaderPlacement {
   /** After a longer gap between calls, this process has stalled, and its samples are invalid. */
   private static final long MAX_CALL_GAP_NANOS = Duration.ofMillis(250).toNanos();
 
-  /** A peer that sent nothing for this long cannot acknowledge the entries of a transfer. */
-  private static final long SILENCE_NANOS = Duration.ofMillis(450).toNanos();
-
   /** A region that has just returned may fail again, and its caches are still catching up. */
   private static final long PREFERRED_DURATION_NANOS = Duration.ofSeconds(5).toNanos();
 
@@ -40,7 +37,10 @@ public final class LeaderPlacement {
   public enum Reason {
     /** The successor reaches a quorum in under half of the leader's time. */
     SLOW_NETWORK,
-    /** As {@link #SLOW_NETWORK}, and nothing arrives from the successor. */
+    /**
+     * As {@link #SLOW_NETWORK}, and the leader hears no quorum, so it may not learn when the
+     * successor has every entry.
+     */
     SILENT_NETWORK,
     PREFERENCE
   }
@@ -49,7 +49,8 @@ public final class LeaderPlacement {
   public record Handover(String successorId, Reason reason) {}
 
   /** The state of a leader that may start a transfer. */
-  public record Leader(LeaderPreference preference, long quorumNanos, long pendingBytes) {}
+  public record Leader(
+      LeaderPreference preference, long quorumNanos, boolean hearsQuorum, long pendingBytes) {}
 
   private final Map<String, Long> preferredSinceNanos = new HashMap<>();
   private long lastCallNanos;
@@ -80,6 +81,8 @@ public final class LeaderPlacement {
     List<Peer> candidates =
         peers.stream()
             .filter(peer -> peer.report().preference() != LeaderPreference.UNFIT)
+            // While this leader hears a quorum, a silent peer is the one that is cut off.
+            .filter(peer -> !peer.isSilent() || !leader.hearsQuorum())
             .sorted(Comparator.comparingLong(LeaderPlacement::getQuorumNanos))
             .toList();
     Optional<Handover> handover =
@@ -100,7 +103,7 @@ public final class LeaderPlacement {
     }
     Peer successor =
         faster.stream().filter(LeaderPlacement::isPreferred).findFirst().orElse(faster.getFirst());
-    boolean isSilent = successor.ageNanos() > SILENCE_NANOS;
+    boolean isSilent = !leader.hearsQuorum();
     if (nowNanos - slowSinceNanos < SLOW_DURATION_NANOS
         || (!isSilent && (nowNanos - backoffEndNanos < 0 || nowNanos - bulkEndNanos < 0))) {
       return Optional.empty();
@@ -128,7 +131,7 @@ public final class LeaderPlacement {
     List<String> preferredIds =
         candidates.stream()
             .filter(peer -> leader.preference() != LeaderPreference.PREFERRED && isPreferred(peer))
-            .filter(peer -> peer.ageNanos() <= SILENCE_NANOS)
+            .filter(peer -> !peer.isSilent())
             .filter(peer -> !isMuchSlower(getQuorumNanos(peer) * 9 / 8, fastestNanos))
             .map(Peer::nodeId)
             .toList();

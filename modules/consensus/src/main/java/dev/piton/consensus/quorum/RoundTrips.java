@@ -1,6 +1,7 @@
 package dev.piton.consensus.quorum;
 
 import dev.piton.consensus.storage.RaftConfiguration;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
@@ -16,12 +17,14 @@ public final class RoundTrips {
   /** The round trip to a peer that fails. Multiples of it do not overflow. */
   public static final long UNREACHABLE_NANOS = Long.MAX_VALUE / 16;
 
+  private static final long SILENCE_NANOS = Duration.ofMillis(450).toNanos();
+
   /**
    * A peer whose last request did not fail.
    *
-   * @param ageNanos the time since its report arrived
+   * @param isSilent whether {@code report} is too old to show that the peer is still reachable
    */
-  public record Peer(String nodeId, long roundTripNanos, VoterReport report, long ageNanos) {}
+  public record Peer(String nodeId, long roundTripNanos, VoterReport report, boolean isSilent) {}
 
   private final String nodeId;
   private final ReportClient client;
@@ -69,6 +72,12 @@ public final class RoundTrips {
     return quorumNanos;
   }
 
+  public boolean hearsQuorum(RaftConfiguration membership) {
+    Set<String> heardIds = new HashSet<>(Set.of(nodeId));
+    listPeers().stream().filter(peer -> !peer.isSilent()).map(Peer::nodeId).forEach(heardIds::add);
+    return membership.isQuorum(heardIds);
+  }
+
   /** Returns the nearest first. */
   public List<Peer> listPeers() {
     long nowNanos = System.nanoTime();
@@ -110,7 +119,8 @@ public final class RoundTrips {
       long pendingNanos =
           nowNanos - pendingStartNanos.stream().skip(1).findFirst().orElse(nowNanos);
       long roundTripNanos = Math.max(pendingNanos, Math.min(lastSampleNanos, previousSampleNanos));
-      return new Peer(peerId, roundTripNanos, lastReport, nowNanos - lastResponseNanos);
+      return new Peer(
+          peerId, roundTripNanos, lastReport, nowNanos - lastResponseNanos > SILENCE_NANOS);
     }
   }
 }

@@ -23,10 +23,10 @@ class LeaderPlacementTest {
   @Test
   void slowLeaderSelectsAFitPeerAndPrefersThePreferred() {
     Peer[] peers = {
-      createPeer("unfit", UNFIT, 1, 0),
-      createPeer("neighbour", PREFERRED, 400, 0),
-      createPeer("fastest", NORMAL, 60, 0),
-      createPeer("preferred", PREFERRED, 80, 0)
+      createPeer("unfit", UNFIT, 1),
+      createPeer("neighbour", PREFERRED, 400),
+      createPeer("fastest", NORMAL, 60),
+      createPeer("preferred", PREFERRED, 80)
     };
 
     assertThat(runFor(300, createLeader(PREFERRED, 400), peers)).isEmpty();
@@ -36,11 +36,11 @@ class LeaderPlacementTest {
 
   @Test
   void smallOrBriefDifferenceMovesNothing() {
-    assertThat(runFor(9000, createLeader(NORMAL, 90), createPeer("b", NORMAL, 1, 0))).isEmpty();
-    assertThat(runFor(9000, createLeader(NORMAL, 290), createPeer("b", NORMAL, 150, 0))).isEmpty();
+    assertThat(runFor(9000, createLeader(NORMAL, 90), createPeer("b", NORMAL, 1))).isEmpty();
+    assertThat(runFor(9000, createLeader(NORMAL, 290), createPeer("b", NORMAL, 150))).isEmpty();
     for (int round = 0; round < 5; round++) {
-      assertThat(runFor(300, createLeader(NORMAL, 900), createPeer("b", NORMAL, 1, 0))).isEmpty();
-      assertThat(runFor(100, createLeader(NORMAL, 1), createPeer("b", NORMAL, 1, 0))).isEmpty();
+      assertThat(runFor(300, createLeader(NORMAL, 900), createPeer("b", NORMAL, 1))).isEmpty();
+      assertThat(runFor(100, createLeader(NORMAL, 1), createPeer("b", NORMAL, 1))).isEmpty();
     }
   }
 
@@ -48,36 +48,44 @@ class LeaderPlacementTest {
   void pauseOfTheLeaderIsNoSlowNetwork() {
     nowNanos += 900 * MILLIS;
 
-    assertThat(runFor(200, createLeader(NORMAL, 900), createPeer("b", NORMAL, 1, 900))).isEmpty();
+    assertThat(runFor(200, new Leader(NORMAL, 900 * MILLIS, false, 0), createSilentPeer("b", 1)))
+        .isEmpty();
   }
 
   @Test
   void ownBulkDataExcusesSlownessButNotSilence() {
-    var uploading = new Leader(NORMAL, 900 * MILLIS, 4 << 20);
+    var uploading = new Leader(NORMAL, 900 * MILLIS, true, 4 << 20);
 
-    assertThat(runFor(9000, uploading, createPeer("b", PREFERRED, 80, 0))).isEmpty();
-    assertThat(runFor(100, uploading, createPeer("b", NORMAL, 80, 700)))
+    assertThat(runFor(9000, uploading, createPeer("b", PREFERRED, 80))).isEmpty();
+    assertThat(
+            runFor(
+                100, new Leader(NORMAL, 900 * MILLIS, false, 4 << 20), createSilentPeer("b", 80)))
         .containsExactly(new Handover("b", Reason.SILENT_NETWORK));
   }
 
   @Test
+  void nearRegionThatIsCutOffIsNoSuccessor() {
+    Peer[] peers = {createSilentPeer("cut-off", 40), createPeer("distant", NORMAL, 160)};
+
+    assertThat(runFor(9000, createLeader(NORMAL, 160), peers)).isEmpty();
+  }
+
+  @Test
   void repeatedHandoversBackOff() {
-    assertThat(runFor(60_000, createLeader(NORMAL, 400), createPeer("b", NORMAL, 80, 0)))
-        .hasSize(4);
+    assertThat(runFor(60_000, createLeader(NORMAL, 400), createPeer("b", NORMAL, 80))).hasSize(4);
   }
 
   @Test
   void preferredPeerTakesOverOnceItHasBeenHealthyForAWhile() {
     Leader leader = createLeader(NORMAL, 80);
 
-    assertThat(runFor(9000, leader, createPeer("b", PREFERRED, 175, 0))).isEmpty();
-    assertThat(runFor(4000, leader, createPeer("b", PREFERRED, 120, 0))).isEmpty();
-    assertThat(runFor(100, leader, createPeer("b", UNFIT, 120, 0))).isEmpty();
-    assertThat(runFor(4000, leader, createPeer("b", PREFERRED, 120, 0))).isEmpty();
-    assertThat(runFor(2000, leader, createPeer("b", PREFERRED, 120, 0)))
+    assertThat(runFor(9000, leader, createPeer("b", PREFERRED, 175))).isEmpty();
+    assertThat(runFor(4000, leader, createPeer("b", PREFERRED, 120))).isEmpty();
+    assertThat(runFor(100, leader, createPeer("b", UNFIT, 120))).isEmpty();
+    assertThat(runFor(4000, leader, createPeer("b", PREFERRED, 120))).isEmpty();
+    assertThat(runFor(2000, leader, createPeer("b", PREFERRED, 120)))
         .containsExactly(new Handover("b", Reason.PREFERENCE));
-    assertThat(runFor(9000, createLeader(PREFERRED, 80), createPeer("b", PREFERRED, 80, 0)))
-        .isEmpty();
+    assertThat(runFor(9000, createLeader(PREFERRED, 80), createPeer("b", PREFERRED, 80))).isEmpty();
   }
 
   private List<Handover> runFor(long durationMillis, Leader leader, Peer... peers) {
@@ -90,12 +98,15 @@ class LeaderPlacementTest {
   }
 
   private static Leader createLeader(LeaderPreference preference, long quorumMillis) {
-    return new Leader(preference, quorumMillis * MILLIS, 0);
+    return new Leader(preference, quorumMillis * MILLIS, true, 0);
   }
 
-  private static Peer createPeer(
-      String nodeId, LeaderPreference preference, long quorumMillis, long ageMillis) {
+  private static Peer createPeer(String nodeId, LeaderPreference preference, long quorumMillis) {
     var report = new VoterReport(1, 1, preference, quorumMillis * MILLIS, null);
-    return new Peer(nodeId, 0, report, ageMillis * MILLIS);
+    return new Peer(nodeId, 0, report, false);
+  }
+
+  private static Peer createSilentPeer(String nodeId, long quorumMillis) {
+    return new Peer(nodeId, 0, createPeer(nodeId, NORMAL, quorumMillis).report(), true);
   }
 }
