@@ -3,6 +3,7 @@ package dev.piton.model.git;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.piton.model.Decoder;
+import java.util.Arrays;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -24,8 +25,8 @@ public record GitCommitHeader(GitId tree, List<GitId> parents) {
 
   /** Returns the committer's time in seconds since the Unix epoch; 0 if it is malformed. */
   public static long parseCommitTime(byte[] content) {
-    return new String(content, ISO_8859_1)
-        .lines()
+    // Only LF ends a header: an identity may contain CR.
+    return Arrays.stream(new String(content, ISO_8859_1).split("\n", -1))
         .takeWhile(line -> !line.isEmpty())
         .filter(line -> line.startsWith("committer "))
         .mapToLong(line -> GitIdentity.parse(line).time().toEpochSecond())
