@@ -516,7 +516,11 @@ paths:
         required: true
         content:
           application/json:
-            schema: {type: object}
+            schema:
+              type: object
+              required: [check_only]
+              properties:
+                check_only: {type: boolean, description: Only reports whether the store would refuse.}
       responses:
         '200':
           description: Success.

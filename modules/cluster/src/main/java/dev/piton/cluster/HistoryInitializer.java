@@ -115,11 +115,18 @@ public final class HistoryInitializer {
     }
     if (areAllEmpty && !hasSentRequest) {
       checkCaches();
+      // A majority with permits elects a leader, so no store gets one until none refuses.
+      for (Inventory.Entry store : stores) {
+        if (statuses.containsKey(store.name()) && !sendInitRequest(store, true)) {
+          return Optional.empty();
+        }
+      }
     }
     for (Inventory.Entry store : stores) {
       JsonNode status = statuses.get(store.name());
       if (status != null && (areAllEmpty || status.path("leader").asBoolean(false))) {
-        sendInitRequest(store);
+        hasSentRequest = true;
+        var _ = sendInitRequest(store, false);
       }
     }
     return Optional.empty();
@@ -166,18 +173,19 @@ public final class HistoryInitializer {
     }
   }
 
-  private void sendInitRequest(Inventory.Entry store) throws IOException {
-    hasSentRequest = true;
+  /** Returns whether the store responded. */
+  private boolean sendInitRequest(Inventory.Entry store, boolean checkOnly) throws IOException {
     Optional<String> rejection;
     try {
-      rejection = NodeProbe.sendInitRequest(store.url(), token, sockets);
+      rejection = NodeProbe.sendInitRequest(store.url(), token, sockets, checkOnly);
     } catch (IOException e) {
       failures.put(store.name(), e.toString());
-      return;
+      return false;
     }
     if (rejection.isPresent()) {
       throw createLoss("every store is empty, but " + rejection.get());
     }
+    return true;
   }
 
   private List<Inventory.Entry> listNodes(Role... roles) {

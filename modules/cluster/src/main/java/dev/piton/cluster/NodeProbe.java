@@ -100,8 +100,8 @@ final class NodeProbe {
   }
 
   /** Returns the store's reason if it refuses to begin a history. */
-  static Optional<String> sendInitRequest(URI url, String token, SSLSocketFactory sockets)
-      throws IOException {
+  static Optional<String> sendInitRequest(
+      URI url, String token, SSLSocketFactory sockets, boolean checkOnly) throws IOException {
     HttpURLConnection connection = openConnection(url.resolve("/v1/stores/init"));
     try {
       if (connection instanceof HttpsURLConnection https) {
@@ -110,7 +110,9 @@ final class NodeProbe {
       connection.setRequestProperty("Authorization", "Bearer " + token);
       connection.setRequestProperty("Content-Type", "application/json");
       connection.setDoOutput(true);
-      connection.getOutputStream().write("{}".getBytes(UTF_8));
+      connection
+          .getOutputStream()
+          .write("{\"check_only\":%b}".formatted(checkOnly).getBytes(UTF_8));
       return switch (connection.getResponseCode()) {
         case HttpURLConnection.HTTP_OK -> Optional.empty();
         case HttpURLConnection.HTTP_BAD_REQUEST ->

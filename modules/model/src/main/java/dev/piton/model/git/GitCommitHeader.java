@@ -3,8 +3,8 @@ package dev.piton.model.git;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.piton.model.Decoder;
-import java.util.Arrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** The lines of a commit that its ancestry needs. */

@@ -8,7 +8,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class GitCommitHeaderTest {
   @ParameterizedTest
-  @ValueSource(strings = {"A <a@b>", "A\rB <a@b>", "A <a\r\rb>", "A\rcommitter B <a@b>", "\u0085 <>"})
+  @ValueSource(
+      strings = {"A <a@b>", "A\rB <a@b>", "A <a\r\rb>", "A\rcommitter B <a@b>", "\u0085 <>"})
   void commitTimeIgnoresTheIdentity(String person) {
     String commit =
         "tree %s\nauthor %s 5 +0000\ncommitter %s 7 +0100\n\ncommitter C <c@d> 9 +0000\n"

@@ -26,7 +26,8 @@ public final class StoreHistory implements ServedHistory {
       "this store is empty, and waits for the history of its peers. If the deployment is new, run"
           + " `piton cluster init DIR`";
 
-  record InitRequest() {}
+  /** With {@code checkOnly}, the store only reports whether it would refuse. */
+  record InitRequest(boolean checkOnly) {}
 
   private final NodeConfig config;
   private final Store store;
@@ -77,16 +78,20 @@ public final class StoreHistory implements ServedHistory {
 
   /** Lets an empty store vote, and makes a leader commit the history's id. */
   private void serveInit(Exchange exchange) throws IOException {
-    var _ = exchange.readAdminBody(InitRequest.class);
-    if (getHistoryId().isNone()) {
-      if (store.getStatus().isLeader()) {
-        store.commitEmptyEntry();
-      } else if (!mayBeginLog.get() && store.getLog().getStatus().lastLogIndex() == 0) {
-        if (UsedEpochs.hasStarted(config)) {
-          throw PitonException.invalidRequest(
-              "store=%s has had a history in epoch=%s".formatted(config.name(), config.epoch()));
-        }
+    InitRequest request = exchange.readAdminBody(InitRequest.class);
+    boolean needsPermit =
+        getHistoryId().isNone()
+            && !mayBeginLog.get()
+            && store.getLog().getStatus().lastLogIndex() == 0;
+    if (needsPermit && UsedEpochs.hasStarted(config)) {
+      throw PitonException.invalidRequest(
+          "store=%s has had a history in epoch=%s".formatted(config.name(), config.epoch()));
+    }
+    if (!request.checkOnly()) {
+      if (needsPermit) {
         mayBeginLog.set(true);
+      } else if (getHistoryId().isNone() && store.getStatus().isLeader()) {
+        store.commitEmptyEntry();
       }
     }
     exchange.setOutcome("history=" + getHistoryId());

@@ -1,6 +1,7 @@
 package dev.piton.systemtests.operations;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.cluster.LocalCluster;
@@ -87,12 +88,47 @@ class HistoryIdentityTest {
   }
 
   @Test
+  void initThatOneStoreRefusesPermitsNoOther() throws IOException {
+    try (TestCluster cluster = startCluster(3)) {
+      List<TestNode> stores = cluster.getNodes("store");
+      for (String role : List.of("host", "region", "central")) {
+        cluster.getNodes(role).forEach(cache -> cluster.stopNode(cache, Signal.KILL));
+      }
+      Path markers = getMarkerDirectory(cluster, stores.getLast());
+      Polling.waitUntil("the marker", () -> !FileOperations.listDirectory(markers).isEmpty());
+      stores.forEach(store -> cluster.stopNode(store, Signal.KILL));
+      // As after an upgrade that skipped the record, and the replacement of two machines.
+      Files.delete(getHistoryFile(cluster));
+      cluster.deleteStartedEpochs(stores.get(0));
+      cluster.deleteStartedEpochs(stores.get(1));
+      for (TestNode store : stores) {
+        FileOperations.deleteRecursively(store.dataDirectory());
+        cluster.startNode(store);
+      }
+      assertThat(runClusterCommand(cluster, "init").assertExitCode(1).stderr())
+          .contains("store=store-2 has had a history");
+
+      // A store that has a permit no longer looks for its marker.
+      TestNode marked = stores.getLast();
+      for (TestNode store : stores.subList(0, 2)) {
+        Files.move(
+            getMarkerDirectory(cluster, marked),
+            getMarkerDirectory(cluster, store),
+            REPLACE_EXISTING);
+        marked = store;
+        assertThat(runClusterCommand(cluster, "init").assertExitCode(1).stderr())
+            .contains("store=" + store.name() + " has had a history");
+      }
+    }
+  }
+
+  @Test
   void emptiedStoreWithItsNodeDirectoryServesNothingWithoutCaches() throws IOException {
     try (TestCluster cluster = startCluster(1)) {
       TestNode store = cluster.getNodes("store").getFirst();
       cluster.stopNode(cluster.getNodes("central").getFirst(), Signal.KILL);
       String tip = cluster.getApi(store).landFiles("first", Map.of("a", "first"));
-      Path markers = cluster.getDirectory().resolve("nodes/store-0/started-epochs");
+      Path markers = getMarkerDirectory(cluster, store);
       Polling.waitUntil("the marker", () -> !FileOperations.listDirectory(markers).isEmpty());
       cluster.stopNode(store, Signal.KILL);
       Path disk = Files.move(store.dataDirectory(), cluster.allocatePath());
@@ -161,6 +197,10 @@ class HistoryIdentityTest {
 
   private static CommandResult runClusterCommand(TestCluster cluster, String subcommand) {
     return cluster.createCommand("cluster", subcommand, cluster.getDirectory()).run();
+  }
+
+  private static Path getMarkerDirectory(TestCluster cluster, TestNode store) {
+    return cluster.getDirectory().resolve("nodes/" + store.name() + "/started-epochs");
   }
 
   private static Path getHistoryFile(TestCluster cluster) {
