@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TipLoad {
   /** Each verifies about 200 MB/s, and covers the others' waits for a round trip. */
-  static final int STREAM_COUNT = 4;
+  static final int STREAM_COUNT = 6;
 
   /** The uncompressed size of one stream's request. */
   private static final long MAX_BATCH_BYTES = 128 << 20;

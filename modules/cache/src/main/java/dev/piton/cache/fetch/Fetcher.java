@@ -68,6 +68,7 @@ public final class Fetcher {
   private final class Fetch {
     private final FetchPolicy.FetchState policyState;
     private final Walker walker;
+    private final Iterable<WalkStep> pendingSteps;
     private @Nullable PathSelection coldPaths;
     private @Nullable CachedObject current;
 
@@ -80,11 +81,12 @@ public final class Fetcher {
     Fetch(List<Want> wants) {
       this.policyState = policy.beginFetch(wants);
       this.walker = new Walker(wants, null, _ -> requireNonNull(current).getTree());
+      this.pendingSteps = walker::iteratePendingSteps;
     }
 
     CachedObject loadAhead() {
       FetchBuffer fetchBuffer = createBuffer();
-      fillBuffer(fetchBuffer, walker::iteratePendingSteps, Delivery.NONE);
+      fillBuffer(fetchBuffer, pendingSteps, Delivery.NONE);
       return requireNonNull(fetchBuffer.findObject(requireNonNull(walker.getNextId())));
     }
 
@@ -108,7 +110,7 @@ public final class Fetcher {
                 return true;
               }
             };
-        fillBuffer(fetchBuffer, walker::iteratePendingSteps, delivery);
+        fillBuffer(fetchBuffer, pendingSteps, delivery);
         delivery.deliverObjects();
       }
       policyState.recordCompletion();
@@ -186,7 +188,7 @@ public final class Fetcher {
       for (WalkStep.Read step = walker.getNextStep(); step != null; step = walker.getNextStep()) {
         CachedObject cached = fetchBuffer == null ? null : fetchBuffer.findObject(step.id());
         if (cached != null || !tryStreamExtent(step, sink)) {
-          cached = cached != null ? cached : objects.findObject(step.id());
+          cached = cached != null ? cached : objects.findObject(step.id(), pendingSteps);
           if (cached == null) {
             break;
           }
@@ -208,7 +210,7 @@ public final class Fetcher {
       if (!(step instanceof WalkStep.Directory directory && WalkRecorder.mayBeExtent(directory))) {
         return false;
       }
-      byte[] frames = objects.findExtent(directory.id());
+      byte[] frames = objects.findExtent(directory.id(), pendingSteps);
       if (frames != null) {
         policyState.recordExtent(directory);
         walker.skipStep();

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,9 @@ public final class ObjectLog implements AutoCloseable {
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration QUEUE_POLL_INTERVAL = Duration.ofMillis(2);
+
+  /** A reader of one object is likely to read its neighbors, at the cost of half a hand-off. */
+  private static final int SINGLE_READ_AHEAD_BYTES = 32 << 10;
 
   /** A retained range survives a turn of the log that ends before it is retained again. */
   private static final int RETAINED_USE_COUNT = 2;
@@ -58,13 +62,18 @@ public final class ObjectLog implements AutoCloseable {
 
   /** Returns the frames of {@code key}, and counts as a use. */
   public byte @Nullable [] readFrames(LogKey key) {
+    return readFrames(key, readAhead -> readAhead.addKey(key, SINGLE_READ_AHEAD_BYTES));
+  }
+
+  /** {@code planner} runs only if the read has to wait for the device. */
+  public byte @Nullable [] readFrames(LogKey key, Consumer<ReadAhead> planner) {
     LogEntry entry = findEntry(key, useCount -> useCount + 1);
     Segment segment = entry == null ? null : table.findSegment(entry.segment());
     if (entry == null || segment == null) {
       return null;
     }
     try {
-      byte[] frames = readRange(segment, entry);
+      byte[] frames = readRange(segment, entry, planner);
       if (frames != null
           && LogEntry.computeChecksum(frames, 0, frames.length) != entry.checksum()) {
         throw new IOException("the checksum at offset=" + entry.offset() + " does not match");
@@ -81,17 +90,22 @@ public final class ObjectLog implements AutoCloseable {
   }
 
   /** Only a read that would wait for the device pays for the hand-off to another thread. */
-  private byte @Nullable [] readRange(Segment segment, LogEntry entry)
+  private byte @Nullable [] readRange(Segment segment, LogEntry entry, Consumer<ReadAhead> planner)
       throws IOException, TimeoutException {
     Optional<byte[]> cached =
         reads.runInlineRead(
             () -> Optional.ofNullable(segment.tryRead(entry.offset(), entry.length())));
-    return cached.isPresent()
-        ? cached.get()
-        : reads
-            .runOffloadedRead(
-                () -> Optional.ofNullable(segment.readBlocking(entry.offset(), entry.length())))
-            .orElse(null);
+    if (cached.isPresent()) {
+      return cached.get();
+    }
+    ReadAhead readAhead = new ReadAhead(table);
+    planner.accept(readAhead);
+    return reads
+        .runOffloadedRead(() -> {
+          readAhead.loadRanges();
+          return Optional.ofNullable(segment.readBlocking(entry.offset(), entry.length()));
+        })
+        .orElse(null);
   }
 
   /** Returns the size of the key's frames, or 0 if it is absent. It reads only the index. */

@@ -19,13 +19,6 @@ import org.jspecify.annotations.Nullable;
 final class Segment {
   static final String SUFFIX = ".frames";
 
-  private static final int PAGE_BYTES = 4096;
-
-  /** Loading this much costs about as much as one more hand-off. */
-  private static final int MIN_READ_AHEAD_BYTES = 64 << 10;
-
-  private static final int MAX_READ_AHEAD_BYTES = 2 << 20;
-
   private record Handles(NonblockingFile nonblocking, FileChannel blocking) {}
 
   final int number;
@@ -42,9 +35,6 @@ final class Segment {
 
   private final NavigableMap<Integer, byte[]> unwrittenRuns = new ConcurrentSkipListMap<>();
   private volatile int writtenBytes;
-
-  private int readAheadEnd;
-  private int readAheadBytes = MIN_READ_AHEAD_BYTES;
 
   /** Opened by the first blocking read. */
   private final AtomicReference<@Nullable Handles> handles = new AtomicReference<>();
@@ -101,31 +91,35 @@ final class Segment {
       return null;
     }
     try {
-      Handles opened = openHandles();
-      FileChannel file = opened.blocking();
-      int aheadBytes = planReadAhead(offset, length);
-      opened.nonblocking().startLoad(offset, length + aheadBytes);
+      FileChannel file = openHandles().blocking();
       ByteBuffer bytes = ByteBuffer.allocate(length);
       while (bytes.hasRemaining()) {
         if (file.read(bytes, (long) offset + bytes.position()) < 0) {
           throw new EOFException("file=" + path + " ends before offset=" + (offset + length));
         }
       }
-      // Otherwise the next read would find its pages still loading, and need a hand-off too.
-      file.read(ByteBuffer.allocate(1), offset + length + aheadBytes - 1L);
       return bytes.array();
     } finally {
       release();
     }
   }
 
-  /** Doubles while each read of the device starts where the last one ended. */
-  private synchronized int planReadAhead(int offset, int length) {
-    boolean isSequential = offset <= readAheadEnd + PAGE_BYTES && offset + length >= readAheadEnd;
-    readAheadBytes =
-        isSequential ? Math.min(2 * readAheadBytes, MAX_READ_AHEAD_BYTES) : MIN_READ_AHEAD_BYTES;
-    readAheadEnd = offset + length + readAheadBytes;
-    return readAheadBytes;
+  /** Starts to load a range into the page cache. May wait for the disk. */
+  void startLoad(int offset, int length) throws IOException {
+    if (offset < writtenBytes && tryAcquire()) {
+      try {
+        openHandles().nonblocking().startLoad(offset, length);
+      } finally {
+        release();
+      }
+    }
+  }
+
+  /** Waits until the page cache has the byte at {@code offset}, if the file does. */
+  void awaitLoad(int offset) throws IOException {
+    if (offset < writtenBytes) {
+      readBlocking(offset, 1);
+    }
   }
 
   private Handles openHandles() throws IOException {

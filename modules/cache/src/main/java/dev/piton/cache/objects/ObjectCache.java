@@ -2,8 +2,11 @@ package dev.piton.cache.objects;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.piton.api.WalkStep;
+import dev.piton.api.Want;
 import dev.piton.cache.log.LogKey;
 import dev.piton.cache.log.ObjectLog;
+import dev.piton.cache.log.ReadAhead;
 import dev.piton.cache.log.Run;
 import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
@@ -30,6 +33,8 @@ public final class ObjectCache implements AutoCloseable {
 
   /** Enough for 7 million objects, whatever the heap. */
   private static final long MIN_INDEX_BYTES = 256 << 20;
+
+  private static final int MAX_GUESSED_BYTES = 256 << 10;
 
   /** The tag of a frame that maps a large blob to its manifest. No kind of object has it. */
   private static final int MANIFEST_ID_TAG = 0x80;
@@ -65,6 +70,11 @@ public final class ObjectCache implements AutoCloseable {
   }
 
   public @Nullable CachedObject findObject(ObjectId id) {
+    return findObject(id, null);
+  }
+
+  /** {@code pendingSteps} are those of the caller's walk, for which the disk may read ahead. */
+  public @Nullable CachedObject findObject(ObjectId id, @Nullable Iterable<WalkStep> pendingSteps) {
     CachedObject cached = memory.findObject(id);
     if (cached != null) {
       memoryHitCount.increment();
@@ -73,7 +83,7 @@ public final class ObjectCache implements AutoCloseable {
       }
       return cached;
     }
-    byte[] frame = log == null ? null : log.readFrames(LogKey.ofObject(id));
+    byte[] frame = readFrames(LogKey.ofObject(id), pendingSteps);
     if (frame == null) {
       return null;
     }
@@ -88,12 +98,52 @@ public final class ObjectCache implements AutoCloseable {
   }
 
   /** Returns the frames of a tree and of all its content, if the disk holds them as an extent. */
-  public byte @Nullable [] findExtent(TreeId id) {
-    byte[] frames = log == null ? null : log.readFrames(LogKey.ofExtent(id));
+  public byte @Nullable [] findExtent(TreeId id, Iterable<WalkStep> pendingSteps) {
+    byte[] frames = readFrames(LogKey.ofExtent(id), pendingSteps);
     if (frames != null) {
       diskHitCount.add(ObjectFrames.countFrames(frames));
     }
     return frames;
+  }
+
+  private byte @Nullable [] readFrames(LogKey key, @Nullable Iterable<WalkStep> pendingSteps) {
+    if (log == null) {
+      return null;
+    }
+    return pendingSteps == null
+        ? log.readFrames(key)
+        : log.readFrames(key, readAhead -> planSteps(pendingSteps, readAhead));
+  }
+
+  /** Follows the walk through the trees in the heap. Its depth is bounded by the keys of a plan. */
+  private void planSteps(Iterable<WalkStep> steps, ReadAhead readAhead) {
+    for (WalkStep step : steps) {
+      if (readAhead.isFull()) {
+        return;
+      }
+      if (!(step instanceof WalkStep.Read read)
+          || (step instanceof WalkStep.Directory directory
+              && WalkRecorder.mayBeExtent(directory)
+              && readAhead.addKey(LogKey.ofExtent(directory.id()), 0))) {
+        continue;
+      }
+      CachedObject cached = memory.peekObject(read.id());
+      if (cached == null) {
+        readAhead.addKey(LogKey.ofObject(read.id()), estimateFollowingBytes(read));
+      } else {
+        readAhead.skipKey();
+        planSteps(cached.expandStep(read), readAhead);
+      }
+    }
+  }
+
+  /** The content of a tree that is not yet read probably follows it, at a third of its size. */
+  private static int estimateFollowingBytes(WalkStep.Read step) {
+    return step instanceof WalkStep.Directory directory
+            && directory.depth() == Want.Depth.CONTENT
+            && directory.paths().isSelected()
+        ? (int) Math.min(directory.sizeBytes() / 3, MAX_GUESSED_BYTES)
+        : 0;
   }
 
   /** Looks only in the heap, and counts as neither a hit nor a use. */
