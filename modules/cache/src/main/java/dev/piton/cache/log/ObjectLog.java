@@ -99,7 +99,9 @@ public final class ObjectLog implements AutoCloseable {
       return cached.get();
     }
     ReadAhead readAhead = new ReadAhead(table);
-    planner.accept(readAhead);
+    if (segment.gainsFromReadAhead()) {
+      planner.accept(readAhead);
+    }
     return reads
         .runOffloadedRead(() -> {
           readAhead.loadRanges();

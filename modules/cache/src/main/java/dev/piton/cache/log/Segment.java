@@ -36,6 +36,9 @@ final class Segment {
   private final NavigableMap<Integer, byte[]> unwrittenRuns = new ConcurrentSkipListMap<>();
   private volatile int writtenBytes;
 
+  /** False on a file system without nonblocking reads, where each read needs a hand-off anyway. */
+  private volatile boolean gainsFromReadAhead = true;
+
   /** Opened by the first blocking read. */
   private final AtomicReference<@Nullable Handles> handles = new AtomicReference<>();
 
@@ -91,17 +94,23 @@ final class Segment {
       return null;
     }
     try {
-      FileChannel file = openHandles().blocking();
+      Handles opened = openHandles();
+      FileChannel file = opened.blocking();
       ByteBuffer bytes = ByteBuffer.allocate(length);
       while (bytes.hasRemaining()) {
         if (file.read(bytes, (long) offset + bytes.position()) < 0) {
           throw new EOFException("file=" + path + " ends before offset=" + (offset + length));
         }
       }
+      gainsFromReadAhead = opened.nonblocking().tryRead(offset, 1) != null;
       return bytes.array();
     } finally {
       release();
     }
+  }
+
+  boolean gainsFromReadAhead() {
+    return gainsFromReadAhead;
   }
 
   /** Starts to load a range into the page cache. May wait for the disk. */
