@@ -81,9 +81,18 @@ public record FileList(List<FileChange> files, List<Page> pages) {
   /** Returns the change of exactly {@code path}, or null. Reads one page per level. */
   public @Nullable FileChange findFile(
       Function<ObjectId, StoredObject> reader, RepositoryPath path) {
-    Iterator<FileChange> iterator = iterateFiles(reader, path);
-    FileChange file = iterator.hasNext() ? iterator.next() : null;
-    return file != null && file.path().equals(path) ? file : null;
+    return findFile(path, id -> decode(reader.apply(id)));
+  }
+
+  /** The same, for a {@code pageReader} that may keep the pages that it has decoded. */
+  public @Nullable FileChange findFile(
+      RepositoryPath path, Function<FileListId, FileList> pageReader) {
+    for (Page page : pages) {
+      if (page.lastPath().compareTo(path) >= 0) {
+        return pageReader.apply(page.id()).findFile(path, pageReader);
+      }
+    }
+    return files.stream().filter(file -> file.path().equals(path)).findFirst().orElse(null);
   }
 
   public void writeTo(Encoder encoder) {

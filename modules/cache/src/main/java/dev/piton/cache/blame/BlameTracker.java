@@ -2,6 +2,8 @@ package dev.piton.cache.blame;
 
 import static java.util.Objects.requireNonNull;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.piton.api.Blame;
 import dev.piton.api.BlameBatch;
 import dev.piton.api.Deadline;
@@ -17,6 +19,8 @@ import dev.piton.cache.upstream.Upstream;
 import dev.piton.model.BlobId;
 import dev.piton.model.Changeset;
 import dev.piton.model.FileChange;
+import dev.piton.model.FileList;
+import dev.piton.model.FileListId;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeId;
 import dev.piton.model.TreeValue;
@@ -36,11 +40,21 @@ import org.jspecify.annotations.Nullable;
  * upstream request. Thread-safe.
  */
 public final class BlameTracker {
+  private static final int MAX_PAGE_ENTRY_COUNT = 5000;
 
   /** Of both versions. A longer diff needs a memory budget, which the stores have. */
   private static final int MAX_DIFF_LINE_COUNT = 100_000;
 
   final BlameVersions versions;
+
+  /** Each file of a wide land would otherwise decode its page again. */
+  private final Cache<FileListId, FileList> pages =
+      Caffeine.newBuilder()
+          .maximumWeight(MAX_PAGE_ENTRY_COUNT)
+          .<FileListId, FileList>weigher((_, page) -> page.files().size() + page.pages().size())
+          .executor(Runnable::run)
+          .build();
+
   private final LocalObjects objects;
   private final Upstream upstream;
   private final TipTracker tips;
@@ -185,7 +199,7 @@ public final class BlameTracker {
   private BlameVersions.@Nullable Version deriveNext(
       BlameVersions.@Nullable Version previous, RepositoryPath path, HistoryEntry touch) {
     Changeset changeset = objects.readChangeset(touch.changeset());
-    FileChange change = changeset.files().findFile(objects::readObject, path);
+    FileChange change = changeset.files().findFile(path, this::readPage);
     BlobId blob =
         change == null || change.copySource() != null ? null : findSingleBlob(change.value());
     if (blob == null
@@ -206,6 +220,15 @@ public final class BlameTracker {
             content,
             Blame.Origin.of(touch.changeset(), changeset));
     return new BlameVersions.Version(blame, blob, touch.sequence());
+  }
+
+  private FileList readPage(FileListId id) {
+    FileList page = pages.getIfPresent(id);
+    if (page == null) {
+      page = FileList.decode(objects.readObject(id));
+      pages.put(id, page);
+    }
+    return page;
   }
 
   private boolean hasParentEntry(Changeset changeset, RepositoryPath path) {
