@@ -192,7 +192,7 @@ class FetchTest extends RemoteFixture {
     byte[] response =
         ScopedValue.where(RequestContext.CURRENT, context).call(() -> serveRequest(request));
 
-    assertThat(response.length).isGreaterThan(10 << 20);
+    assertThat(new String(response, UTF_8)).contains("PACK");
     assertThat(heldBytes.get()).isBetween(1L << 20, 8L << 20);
   }
 

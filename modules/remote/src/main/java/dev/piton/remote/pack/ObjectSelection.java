@@ -12,11 +12,10 @@ import dev.piton.model.git.GitId;
 import dev.piton.model.git.GitNames;
 import dev.piton.model.git.GitTreeEntry;
 import dev.piton.model.git.GitType;
+import dev.piton.remote.pack.GitIdSet.Addition;
 import dev.piton.remote.wire.ObjectFilter;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
@@ -71,7 +70,7 @@ public final class ObjectSelection {
    */
   private record Visit(
       TreeRef tree,
-      boolean isSent,
+      Addition addition,
       @Nullable TreeRef base,
       @Nullable PathSelection paths,
       ObjectFilter filter,
@@ -86,6 +85,7 @@ public final class ObjectSelection {
   private final List<CommitNode> commits;
   private final List<TreePlan> treePlans = new ArrayList<>();
   private final List<GitObject> looseObjects = new ArrayList<>();
+  private final Deltas deltas = new Deltas();
   private final long commitBytes;
   private long objectCount;
   private long contentBytes;
@@ -144,8 +144,9 @@ public final class ObjectSelection {
         addTree(new TreeRef(want.id(), directory.tree()), null, PathSelection.ALL, filter, 0);
       } else if (want instanceof GitObject.Stored stored && stored.type() == GitType.TREE) {
         addTree(new TreeRef(want.id(), null), null, PathSelection.ALL, filter, 0);
-      } else {
-        addLooseObject(want, ObjectFilter.NONE);
+      } else if (sentIds.add(want.id())) {
+        objectCount++;
+        addLooseObject(want);
       }
     }
     runVisits();
@@ -184,7 +185,8 @@ public final class ObjectSelection {
       @Nullable PathSelection paths,
       ObjectFilter filter,
       int depth) {
-    boolean isSent = sentIds.add(tree.id());
+    Addition addition = sentIds.add(tree.id(), base == null ? null : base.id());
+    boolean isSent = addition != Addition.NONE;
     boolean isExpanded = paths != null && depth + 1 < filter.depthLimit();
     // Only a walk of everything under a tree stands for the same tree at another path.
     if (paths != null && paths.isSelected() && filter.depthLimit() == Integer.MAX_VALUE) {
@@ -192,7 +194,7 @@ public final class ObjectSelection {
     }
     objectCount += isSent ? 1 : 0;
     if (isExpanded) {
-      visits.add(new Visit(tree, isSent, base, paths, filter, depth));
+      visits.add(new Visit(tree, addition, base, paths, filter, depth));
     } else if (isSent) {
       treePlans.add(new TreePlan(tree, true, null, null));
     }
@@ -208,7 +210,7 @@ public final class ObjectSelection {
                       ? List.of(visit.tree())
                       : List.of(visit.tree(), visit.base()));
       Map<GitId, GitTree> trees = batch.trees();
-      Map<GitId, ObjectFilter> unresolvedBlobs = new HashMap<>();
+      Map<GitId, Long> unresolvedBlobs = new HashMap<>();
       for (Visit visit : batch.items()) {
         visits.removeFirst();
         expandTree(
@@ -218,13 +220,20 @@ public final class ObjectSelection {
             unresolvedBlobs);
       }
       for (GitObject blob : objects.readReferencedObjects(List.copyOf(unresolvedBlobs.keySet()))) {
-        addLooseObject(blob, requireNonNull(unresolvedBlobs.get(blob.id())));
+        long limitBytes = requireNonNull(unresolvedBlobs.get(blob.id()));
+        if (limitBytes == Long.MAX_VALUE
+            || (getSizeBytes(blob) < limitBytes && sentIds.add(blob.id()))) {
+          objectCount += limitBytes == Long.MAX_VALUE ? 0 : 1;
+          addLooseObject(blob);
+        }
       }
+      long deltaBytes = deltas.resolveBlobs(objects, this::addLooseObject);
+      contentBytes += deltaBytes;
     }
   }
 
   private void expandTree(
-      Visit visit, GitTree tree, @Nullable GitTree base, Map<GitId, ObjectFilter> unresolvedBlobs) {
+      Visit visit, GitTree tree, @Nullable GitTree base, Map<GitId, Long> unresolvedBlobs) {
     BaseEntries baseEntries = new BaseEntries(base == null ? List.of() : base.entries());
     PathSelection paths = requireNonNull(visit.paths());
     long blobLimitBytes = visit.filter().blobLimitBytes();
@@ -246,19 +255,52 @@ public final class ObjectSelection {
             paths.isSelected() ? paths : paths.getChild(getPitonName(entry)),
             visit.filter(),
             visit.depth() + 1);
-      } else if (entry.source() == null || !(entry.source().value() instanceof TreeValue.File)) {
-        unresolvedBlobs.put(entry.id(), visit.filter());
-      } else if (entry.source().value().sizeBytes() < blobLimitBytes && sentIds.add(entry.id())) {
+      } else if (selectBlob(entry, old, blobLimitBytes, unresolvedBlobs)) {
         blobs.set(index);
-        objectCount++;
-        contentBytes += entry.source().value().sizeBytes();
       }
     }
-    if (visit.isSent() || !blobs.isEmpty()) {
-      TreePlan plan =
-          new TreePlan(tree.ref(), visit.isSent(), blobs.isEmpty() ? null : blobs, null);
+    boolean isSent =
+        visit.addition() == Addition.WHOLE
+            || (visit.addition() == Addition.DELTA
+                && !deltas.tryAddTree(requireNonNull(base), tree));
+    if (isSent || !blobs.isEmpty()) {
+      TreePlan plan = new TreePlan(tree.ref(), isSent, blobs.isEmpty() ? null : blobs, null);
       treePlans.add(keepParts(plan, tree));
     }
+  }
+
+  /**
+   * Returns whether the tree's plan sends the blob.
+   *
+   * @param unresolvedBlobs gets one that needs a lookup, with its size limit. Without a limit, it
+   *     is counted already
+   */
+  private boolean selectBlob(
+      GitTreeEntry entry,
+      @Nullable GitTreeEntry old,
+      long limitBytes,
+      Map<GitId, Long> unresolvedBlobs) {
+    TreeValue.File file = Deltas.findFile(entry);
+    if (file == null && limitBytes < Long.MAX_VALUE) {
+      unresolvedBlobs.putIfAbsent(entry.id(), limitBytes);
+      return false;
+    }
+    if (file != null && file.sizeBytes() >= limitBytes) {
+      return false;
+    }
+    boolean hasOldBlob =
+        old != null && old.mode() != FileMode.DIRECTORY && old.mode() != FileMode.SUBMODULE;
+    Addition addition = sentIds.add(entry.id(), old != null && hasOldBlob ? old.id() : null);
+    objectCount += addition == Addition.NONE ? 0 : 1;
+    if (addition == Addition.DELTA) {
+      deltas.addBlob(requireNonNull(old), entry);
+    } else if (addition == Addition.WHOLE && file == null) {
+      unresolvedBlobs.put(entry.id(), limitBytes);
+    } else if (addition == Addition.WHOLE && file != null) {
+      contentBytes += file.sizeBytes();
+      return true;
+    }
+    return false;
   }
 
   /** Returns {@code plan} itself once the limit is reached. */
@@ -277,16 +319,16 @@ public final class ObjectSelection {
     return entry.source() != null ? entry.source().name() : GitNames.escapeName(entry.name());
   }
 
-  private void addLooseObject(GitObject object, ObjectFilter filter) {
-    long sizeBytes =
-        object instanceof GitObject.Stored stored
-            ? stored.content().sizeBytes()
-            : object.getHeldBytes();
-    if (sizeBytes < filter.blobLimitBytes() && sentIds.add(object.id())) {
-      looseObjects.add(object);
-      objectCount++;
-      contentBytes += sizeBytes;
-    }
+  /** {@code object} has been counted. */
+  private void addLooseObject(GitObject object) {
+    looseObjects.add(object);
+    contentBytes += getSizeBytes(object);
+  }
+
+  private static long getSizeBytes(GitObject object) {
+    return object instanceof GitObject.Stored stored
+        ? stored.content().sizeBytes()
+        : object.getHeldBytes();
   }
 
   /** Charges the request for the selection and for {@code batchBytes}. */
@@ -300,7 +342,8 @@ public final class ObjectSelection {
             + sentIds.getHeapBytes()
             + expandedIds.getHeapBytes()
             + PLAN_HEAP_BYTES * planCount
-            + keptBytes;
+            + keptBytes
+            + deltas.getHeapBytes();
     context.expectResponseBytes(planBytes > LARGE_PLAN_BYTES ? Long.MAX_VALUE : contentBytes);
     context.holdMemory(planBytes + objects.getPrefetchedBytes() + batchBytes);
     progressListener.run();
@@ -319,34 +362,15 @@ public final class ObjectSelection {
     return commits;
   }
 
+  Deltas getDeltas() {
+    return deltas;
+  }
+
   List<TreePlan> getTreePlans() {
     return treePlans;
   }
 
   List<GitObject> getLooseObjects() {
     return looseObjects;
-  }
-
-  /** Finds entries by name. Most have the same index in both trees, and need no map. */
-  private static final class BaseEntries {
-    private final List<GitTreeEntry> entries;
-    private final Map<ByteBuffer, GitTreeEntry> entriesByName = new HashMap<>();
-
-    BaseEntries(List<GitTreeEntry> entries) {
-      this.entries = entries;
-    }
-
-    @Nullable GitTreeEntry findEntry(GitTreeEntry entry, int index) {
-      if (entries.isEmpty()) {
-        return null;
-      }
-      if (index < entries.size() && Arrays.equals(entries.get(index).name(), entry.name())) {
-        return entries.get(index);
-      }
-      if (entriesByName.isEmpty()) {
-        entries.forEach(old -> entriesByName.put(ByteBuffer.wrap(old.name()), old));
-      }
-      return entriesByName.get(ByteBuffer.wrap(entry.name()));
-    }
   }
 }

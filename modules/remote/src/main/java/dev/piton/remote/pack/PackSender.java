@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.GitObject;
 import dev.piton.api.Repository;
+import dev.piton.api.RequestContext;
 import dev.piton.api.Walker;
 import dev.piton.api.Want;
 import dev.piton.model.BlobId;
@@ -17,8 +18,10 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Gatherers;
 
 /** Streams the objects of an {@link ObjectSelection}. Not thread-safe. */
 public final class PackSender {
@@ -69,6 +72,19 @@ public final class PackSender {
       }
     }
     writePendingBlobs();
+    for (Deltas.TreeDelta tree : selection.getDeltas().getTrees()) {
+      writer.writeDelta(tree.base(), tree.delta(), false);
+    }
+    writeChains(selection.getDeltas().getChains());
+  }
+
+  private void writeChains(List<List<Deltas.Version>> chains) {
+    ChainWriter chainWriter = new ChainWriter(chains.iterator());
+    chains.stream()
+        .flatMap(List::stream)
+        .map(Deltas.Version::content)
+        .gather(Gatherers.windowFixed(BATCH_BLOB_COUNT))
+        .forEach(batch -> fetchBlobs(batch, chainWriter));
   }
 
   /** Writes a prefix of {@code plans}, and returns its length. */
@@ -131,6 +147,37 @@ public final class PackSender {
             throw new UncheckedIOException(e);
           }
         });
+  }
+
+  /** Gets the content of every version of each chain, in order, and holds only the last. */
+  private final class ChainWriter implements ContentSink {
+    private final Iterator<List<Deltas.Version>> chains;
+    private List<Deltas.Version> chain = List.of();
+    private int index;
+    private byte[] base = {};
+
+    ChainWriter(Iterator<List<Deltas.Version>> chains) {
+      this.chains = chains;
+    }
+
+    @Override
+    public void writeContent(byte[] content, boolean isCompressible) throws IOException {
+      if (index == chain.size()) {
+        chain = chains.next();
+        index = 0;
+        // A first version adds nothing to the response.
+        RequestContext.getCurrent().restartDeadline();
+      } else {
+        byte[] delta = DeltaEncoder.encodeDelta(base, content);
+        if (delta == null) {
+          writer.writeObject(GitType.BLOB, content, isCompressible);
+        } else {
+          writer.writeDelta(chain.get(index - 1).id(), delta, isCompressible);
+        }
+      }
+      base = content;
+      index++;
+    }
   }
 
   private interface ContentSink {

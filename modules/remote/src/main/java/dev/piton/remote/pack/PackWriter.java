@@ -14,14 +14,15 @@ import java.util.zip.Deflater;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes a pack of version 2, without deltas. Each object's content is written to this stream,
- * between {@link #beginObject} and {@link #endObject}. Not thread-safe.
+ * Writes a pack of version 2. Each object's content is written to this stream, between {@link
+ * #beginObject} and {@link #endObject}. Not thread-safe.
  */
 final class PackWriter extends OutputStream {
   /** One packet of the side band. */
   private static final int BUFFER_BYTES = 65_515;
 
   private static final int MAX_STORED_BLOCK_BYTES = 0xffff;
+  private static final int REF_DELTA = 7;
   private static final int MAX_HEADER_BYTES = 16;
 
   private final OutputStream output;
@@ -48,14 +49,30 @@ final class PackWriter extends OutputStream {
     endObject();
   }
 
+  /** {@code base} may be anywhere in the pack. */
+  void writeDelta(GitId base, byte[] delta, boolean isCompressible) throws IOException {
+    beginEntry(REF_DELTA, delta.length, base, isCompressible);
+    write(delta, 0, delta.length);
+    endObject();
+  }
+
   void beginObject(GitType type, long sizeBytes, boolean isCompressible) throws IOException {
-    reserveBytes(MAX_HEADER_BYTES);
-    int next = type.getCode() << 4 | (int) (sizeBytes & 0xf);
+    beginEntry(type.getCode(), sizeBytes, null, isCompressible);
+  }
+
+  private void beginEntry(
+      int typeCode, long sizeBytes, @Nullable GitId base, boolean isCompressible)
+      throws IOException {
+    reserveBytes(MAX_HEADER_BYTES + GitId.SIZE_BYTES);
+    int next = typeCode << 4 | (int) (sizeBytes & 0xf);
     for (long rest = sizeBytes >>> 4; rest != 0; rest >>>= 7) {
       buffer.put((byte) (next | 0x80));
       next = (int) (rest & 0x7f);
     }
     buffer.put((byte) next);
+    if (base != null) {
+      base.writeTo(buffer);
+    }
     remainingCount--;
     remainingBytes = sizeBytes;
     objectDeflater = isCompressible ? deflater : null;
