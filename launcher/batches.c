@@ -17,12 +17,16 @@
 enum {
   BATCH_OPERATION_COUNT = 16,
   BATCH_BYTES = 256 << 10,
-  MAX_WORKER_COUNT = 7,
-  MAX_QUEUED_BATCH_COUNT = 4 * MAX_WORKER_COUNT,
+  /* A large job has longer batches, which open fewer directories twice, and more threads. */
+  LARGE_JOB_OPERATION_COUNT = 1024,
+  LARGE_BATCH_OPERATION_COUNT = 48,
+  SMALL_JOB_WORKER_COUNT = 7,
+  MAX_WORKER_COUNT = 15,
+  MAX_QUEUED_BATCH_COUNT = 3 * MAX_WORKER_COUNT,
   /* Deeper directories share the last level, which bounds the open descriptors. */
   MAX_CURSOR_DEPTH = 24,
   /* Above the descriptors of two full cursors for each thread. */
-  DESCRIPTOR_TABLE_SIZE = 512,
+  DESCRIPTOR_TABLE_SIZE = 1024,
 };
 
 /* The open directories along the last path, so that paths in order open each directory once. */
@@ -49,6 +53,7 @@ static _Thread_local struct cursor cursors[2];
 
 static struct batch *open_batch;
 static int max_worker_count = -1, worker_count;
+static size_t batched_count;
 
 /* The submitted batches in order. The mutex guards next_unclaimed, and each next and is_done. */
 static struct batch *oldest, *newest, *next_unclaimed;
@@ -108,7 +113,8 @@ static int perform_batched(const struct operation *operation, struct buffer *rep
   size_t parent_length = separator == NULL ? 0 : (size_t)(separator - path);
   bool creates = header.code == WRITE_FILE || header.code == CREATE_SYMLINK || header.code == CREATE_DIRECTORY ||
                  header.code == LINK_FILE;
-  bool reads_directory = header.code == LIST_STATUSES || header.code == READ_STATUS || header.code == READ_ATTRIBUTES;
+  bool reads_directory = header.code == LIST_STATUSES || header.code == READ_STATUS || header.code == READ_ATTRIBUTES ||
+                         header.code == COMPARE_DIRECTORY;
   if (has_deferred_failure()) return -ECANCELED;
   if (!(creates || reads_directory || header.code == READ_FILE || header.code == READ_SYMLINK ||
         header.code == REMOVE_FILE) ||
@@ -171,6 +177,13 @@ static void start_worker(void) {
   pthread_sigmask(SIG_SETMASK, &previous_signals, NULL);
 }
 
+static bool is_large_job(void) { return batched_count > LARGE_JOB_OPERATION_COUNT; }
+
+static bool is_open_batch_full(void) {
+  return open_batch->operation_count >= (is_large_job() ? LARGE_BATCH_OPERATION_COUNT : BATCH_OPERATION_COUNT) ||
+         open_batch->data_size >= BATCH_BYTES;
+}
+
 static void submit_open_batch(void) {
   pthread_mutex_lock(&mutex);
   *(oldest == NULL ? &oldest : &newest->next) = open_batch;
@@ -179,8 +192,8 @@ static void submit_open_batch(void) {
   pthread_mutex_unlock(&mutex);
   queued_count++;
   /* A batch that is not full is the end of the input for now, and this thread is free to run it. */
-  if (open_batch->operation_count == BATCH_OPERATION_COUNT || open_batch->data_size >= BATCH_BYTES) {
-    if (worker_count < max_worker_count) start_worker();
+  if (is_open_batch_full()) {
+    if (worker_count < max_worker_count && (worker_count < SMALL_JOB_WORKER_COUNT || is_large_job())) start_worker();
     pthread_cond_signal(&batch_submitted);
   }
   open_batch = NULL;
@@ -226,7 +239,9 @@ void add_to_batch(struct operation *operation) {
   *open_batch->end = operation;
   open_batch->end = &operation->next;
   open_batch->data_size += operation->header.data_size;
-  if (++open_batch->operation_count == BATCH_OPERATION_COUNT || open_batch->data_size >= BATCH_BYTES) {
+  open_batch->operation_count++;
+  batched_count++;
+  if (is_open_batch_full()) {
     submit_open_batch();
     while (queued_count > MAX_QUEUED_BATCH_COUNT) advance_batches();
   }

@@ -24,14 +24,6 @@ enum {
   DIRECTORY_BUFFER_BYTES = 16 << 10,
 };
 
-struct file_status {
-  uint16_t mode;
-  uint16_t is_mount_root;
-  uint32_t owner_id, group_id, device_major, device_minor;
-  uint64_t inode, size;
-  int64_t modified_nanos, changed_nanos;
-} __attribute__((packed));
-
 struct directory_entry {
   uint64_t inode, offset;
   uint16_t size;
@@ -45,7 +37,7 @@ static int64_t convert_time(struct statx_timestamp time) {
   return (int64_t)((uint64_t)time.tv_sec * 1000000000u + time.tv_nsec);
 }
 
-static int read_status(int directory, const char *name, struct file_status *result) {
+int read_status(int directory, const char *name, struct file_status *result) {
   struct statx status;
   if (statx(directory, name, AT_SYMLINK_NOFOLLOW | AT_EMPTY_PATH, STATX_BASIC_STATS, &status) != 0) return -errno;
   *result = (struct file_status){
@@ -64,7 +56,7 @@ static int append_status(int directory, const char *name, struct buffer *reply) 
 }
 
 /* Appends each name and its NUL. With has_statuses, each is preceded by its status. */
-static int list_directory(int directory, bool has_statuses, struct buffer *reply) {
+int list_directory(int directory, bool has_statuses, struct buffer *reply) {
   _Alignas(struct directory_entry) char entries[DIRECTORY_BUFFER_BYTES];
   for (long size; (size = syscall(SYS_getdents64, directory, entries, sizeof entries)) != 0;) {
     /* ENOENT means that the directory was removed. */
@@ -176,6 +168,14 @@ static int read_attributes(int directory, struct buffer *reply) {
   return 0;
 }
 
+static int compare_with_access(int directory, const struct operation *operation, struct buffer *reply) {
+  int outcome = compare_directory(directory, operation->data, operation->header.data_size, reply);
+  if (outcome < 0 || operation->header.value == 0) return outcome;
+  int result = append_status(directory, "", reply);
+  if (result == 0) result = read_attributes(directory, reply);
+  return result < 0 ? result : outcome;
+}
+
 static int mark_top_directory(int directory) {
   long flags = 0;
   if (ioctl(directory, FS_IOC_GETFLAGS, &flags) != 0) return -errno;
@@ -203,6 +203,7 @@ int run_file_operation(int directory, const char *name, int other, const struct 
     case READ_ATTRIBUTES: return read_attributes(directory, reply);
     case LIST_NAMES: return lseek(directory, 0, SEEK_SET) < 0 ? -errno : list_directory(directory, false, reply);
     case LIST_STATUSES: return list_directory(directory, true, reply);
+    case COMPARE_DIRECTORY: return compare_with_access(directory, operation, reply);
     case READ_STATUS: return append_status(directory, name, reply);
     case OPEN_DIRECTORY: return check_result(openat(directory, name, DIRECTORY_FLAGS));
     case CREATE_DIRECTORY: return check_result(mkdirat(directory, name, (mode_t)value & 0777));

@@ -22,8 +22,8 @@ enum { CONNECTION_LOST = -2, HOST_UNAVAILABLE = -3, CHANGESET_ID_LENGTH = 64, MA
 
 enum { RESTART_POLL_MICROSECONDS = 100000, RESTART_TIMEOUT_SECONDS = 45 };
 
-/* Tells the host that this launcher has original.c. */
-enum { FLAG_ALLOWS_SUBSTITUTE = 16 };
+/* Tells the host that this launcher has COMPARE_DIRECTORY. That of 0.6.0 sets bit 16 instead. */
+enum { FLAG_CAN_COMPARE = 32 };
 
 static struct {
   const char *url, *token, *working_directory;
@@ -71,7 +71,7 @@ static void encode_request(void) {
     close(file);
   }
   int flags = isatty(STDOUT_FILENO) | isatty(STDERR_FILENO) << 1 | target.has_parent << 2 | target.is_absent << 3 |
-              FLAG_ALLOWS_SUBSTITUTE;
+              FLAG_CAN_COMPARE;
   snprintf(numbers, sizeof numbers, "%u", geteuid());
   size_t start = begin_reply(&pending_replies);
   const char *fields[] = {numbers,     boot_id,         job.pinned_main, getenv("PITON_DEBUG"), job.working_directory,

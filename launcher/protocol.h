@@ -8,7 +8,7 @@
 
 #include "launcher.h"
 
-/* The version changes with anything in this file, so that another host responds with 404. */
+/* A change of this file needs a new version, so that another host responds with 404, or a flag in host.c. */
 #define COMMAND_PATH "/v1/rpc/command-2-"
 
 /* In the order of JobOperation.java. */
@@ -49,6 +49,7 @@ enum operation_code {
   READ_FILE,
   LINK_FILE,
   LIST_STATUSES,
+  COMPARE_DIRECTORY,
 };
 
 enum { FLAG_REPLY = 1, FLAG_IGNORE_FAILURE = 2, FLAG_BATCH = 4 };
@@ -72,6 +73,14 @@ struct operation {
   char *name;
   char *data;
 };
+
+struct file_status {
+  uint16_t mode;
+  uint16_t is_mount_root;
+  uint32_t owner_id, group_id, device_major, device_minor;
+  uint64_t inode, size;
+  int64_t modified_nanos, changed_nanos;
+} __attribute__((packed));
 
 struct buffer {
   char *bytes;
@@ -112,6 +121,11 @@ void close_exchange(void);
 int run_file_operation(int directory, const char *name, int other, const struct operation *operation,
                        struct buffer *reply);
 int remove_tree(int directory, const char *name, bool removes_files);
+int read_status(int directory, const char *name, struct file_status *result);
+int list_directory(int directory, bool has_statuses, struct buffer *reply);
+
+/* compare.c: returns how far the directory is as the data expects it. */
+int compare_directory(int directory, const char *data, size_t size, struct buffer *reply);
 
 /* target.c: the only files that a host may reach, and the handles that it holds. */
 struct target {

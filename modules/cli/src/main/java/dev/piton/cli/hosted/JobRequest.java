@@ -81,7 +81,7 @@ record JobRequest(
     return (flags & 8) != 0;
   }
 
-  boolean allowsSubstitute() {
-    return (flags & 16) != 0;
+  boolean canCompare() {
+    return (flags & 32) != 0;
   }
 }

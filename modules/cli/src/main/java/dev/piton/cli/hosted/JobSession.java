@@ -46,6 +46,7 @@ final class JobSession implements HostedJob, CheckoutTarget {
         new JobChannel(exchange.openDuplexBody(), exchange.openResponse(Headers.BINARY_TYPE));
     this.request = JobRequest.decode(channel.readReply());
     this.pinnedMain = request.pinnedMain();
+    channel.setCanCompare(request.canCompare());
   }
 
   /** {@code name} is the command that the request was admitted as. */
@@ -135,11 +136,6 @@ final class JobSession implements HostedJob, CheckoutTarget {
   @Override
   public Path getPath() {
     return Path.of(request.targetPath());
-  }
-
-  @Override
-  public boolean allowsSubstitute() {
-    return request.allowsSubstitute();
   }
 
   @Override

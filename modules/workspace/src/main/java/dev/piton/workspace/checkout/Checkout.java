@@ -133,7 +133,7 @@ public final class Checkout {
           target.reserveDownloadMemory();
           workspace.setWorkingDirectory(path, request.workingDirectory());
           workspace.setSaveListener(progress::reportSavedFile);
-          return replaceExisting(parent, name, workspace, target.allowsSubstitute());
+          return replaceExisting(parent, name, workspace);
         }
       }
     }
@@ -141,7 +141,7 @@ public final class Checkout {
   }
 
   private Base replaceExisting(
-      Directory parent, String name, LockedWorkspace workspace, boolean allowsSubstitute) {
+      Directory parent, String name, LockedWorkspace workspace) {
     boolean isWorkspace = workspace.isWorkspace();
     if (isWorkspace && workspace.isMount()) {
       throw new WorkspaceException(
@@ -178,11 +178,11 @@ public final class Checkout {
                 state,
                 entries == null ? Collections.emptyIterator() : entries.iterateEntries(),
                 plan)
-            .replaceFiles(parent, name, allowsSubstitute);
+            .replaceFiles(parent, name);
       }
     }
     try {
-      return replaceWhole(parent, name, workspace, isWorkspace, allowsSubstitute);
+      return replaceWhole(parent, name, workspace, isWorkspace);
     } catch (RuntimeException e) {
       if (!isWorkspace) {
         workspace.getRoot().removeEmptyDirectory(Layout.METADATA);
@@ -196,8 +196,7 @@ public final class Checkout {
       Directory parent,
       String name,
       LockedWorkspace workspace,
-      boolean isWorkspace,
-      boolean allowsSubstitute) {
+      boolean isWorkspace) {
     boolean discardsAll = request.discardsLocalData() && isWorkspace;
     Consumer<Directory> stageChecked =
         staging -> {
@@ -223,8 +222,7 @@ public final class Checkout {
           workspace.checkRemovals();
         } else {
           transaction.recordIntent(false, _ -> {});
-          if (!allowsSubstitute
-              || !new SubstituteRoot(workspace, transaction).tryPublishAll(parent, name)) {
+          if (!new SubstituteRoot(workspace, transaction).tryPublishAll(parent, name)) {
             transaction.applyIntent();
           }
         }

@@ -24,14 +24,6 @@ public interface CheckoutTarget {
   /** Creates the missing directories above the target, and opens its parent. */
   Directory createParent() throws IOException;
 
-  /**
-   * Returns whether the caller's launcher can undo an interrupted {@link
-   * StagingArea#trySubstitute}.
-   */
-  default boolean allowsSubstitute() {
-    return true;
-  }
-
   /** Precedes each download, and follows the wait for a workspace's lock. */
   default void reserveDownloadMemory() {}
 

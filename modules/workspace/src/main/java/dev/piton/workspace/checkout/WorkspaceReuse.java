@@ -179,7 +179,7 @@ final class WorkspaceReuse {
   }
 
   /** The workspace is the child {@code name} of {@code parent}. */
-  Base replaceFiles(Directory parent, String name, boolean allowsSubstitute) {
+  Base replaceFiles(Directory parent, String name) {
     StagingArea.removeStaleAreas(parent);
     RepositoryPath subtree = plan.findChangedSubtree();
     if (subtree == null || !tryExchange(parent, name, subtree)) {
@@ -190,8 +190,7 @@ final class WorkspaceReuse {
         stageFiles(transaction.getStaging(), List.of());
         transaction.recordIntent(false, writer -> plan.outgoing.forEach(writer::appendEntry));
         // A build may write among the kept files at any time, and a substitute would displace that.
-        if (allowsSubstitute
-            && !untracked.hasKeptFileWithin(RepositoryPath.ROOT)
+        if (!untracked.hasKeptFileWithin(RepositoryPath.ROOT)
             && subtree != null
             && new SubstituteRoot(workspace, transaction).tryPublishChanges(parent, name, plan)) {
           finishExchange(workspace, plan.linked);

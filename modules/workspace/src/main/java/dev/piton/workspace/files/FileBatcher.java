@@ -12,12 +12,18 @@ public final class FileBatcher<T> implements AutoCloseable {
   private static final int BATCH_FILE_COUNT = 16;
   private static final int BATCH_BYTES = 256 << 10;
 
+  /** Each batch opens the directories above its first file, so those of a large job are longer. */
+  private static final int MAX_BATCH_FILE_COUNT = 64;
+
+  private static final int GROWTH_FILE_COUNT = 64;
+
   private final Directory root;
   private final BiConsumer<DirectoryCursor, T> action;
   private final DirectoryCursor cursor;
   private final TaskGroup tasks = new TaskGroup();
   private List<T> batch = new ArrayList<>();
   private long batchBytes;
+  private long fileCount;
 
   /** {@code action} must be thread-safe. It receives a cursor of its own below {@code root}. */
   public FileBatcher(Directory root, BiConsumer<DirectoryCursor, T> action) {
@@ -39,7 +45,8 @@ public final class FileBatcher<T> implements AutoCloseable {
     }
     batch.add(file);
     batchBytes += sizeBytes;
-    if (batch.size() >= BATCH_FILE_COUNT || batchBytes >= BATCH_BYTES) {
+    fileCount++;
+    if (batch.size() >= Math.clamp(fileCount / GROWTH_FILE_COUNT, BATCH_FILE_COUNT, MAX_BATCH_FILE_COUNT) || batchBytes >= BATCH_BYTES) {
       tasks.submitTask(takeBatch());
     }
   }

@@ -1,5 +1,6 @@
 package dev.piton.workspace.files;
 
+import org.jspecify.annotations.Nullable;
 import dev.piton.model.Digest;
 import dev.piton.model.FileMode;
 import dev.piton.model.RepositoryPath;
@@ -55,6 +56,16 @@ public interface FilePipeline extends AutoCloseable {
 
   /** Reports the children by name, or none if {@code path} is not a directory. */
   void listDirectory(RepositoryPath path, Consumer<Map<String, FileStatus>> listener);
+
+  /**
+   * Reports, in any order, DIFFERENT if {@code path} is no readable directory. With {@code access},
+   * it does so too for a mount point, and for a directory with another access.
+   */
+  void compareDirectory(
+      RepositoryPath path,
+      ExpectedChildren expected,
+      @Nullable DirectoryAccess access,
+      Consumer<ExpectedChildren.Outcome> listener);
 
   /** Reports nothing if {@code path} is not a directory. */
   void readAccess(RepositoryPath path, Consumer<DirectoryAccess> listener);

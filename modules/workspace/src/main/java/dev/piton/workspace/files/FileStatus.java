@@ -93,6 +93,24 @@ public record FileStatus(
         && modifiedNanos == earlier.modifiedNanos;
   }
 
+  /** Returns a positive hash, which {@code launcher/compare.c} computes too. */
+  public long computeFingerprint(long seed) {
+    return (mixValue(hashContentStatus(seed), changedNanos) >>> 1) | 1;
+  }
+
+  /** Omits the change time, so a link or a rename keeps the result. */
+  public long hashContentStatus(long seed) {
+    return mixValue(mixValue(mixValue(mixValue(seed, inode), sizeBytes), mode), modifiedNanos);
+  }
+
+  // The finalizer of SplitMix64.
+  static long mixValue(long hash, long value) {
+    long mixed = hash + value;
+    mixed = (mixed ^ (mixed >>> 30)) * 0xbf58476d1ce4e5b9L;
+    mixed = (mixed ^ (mixed >>> 27)) * 0x94d049bb133111ebL;
+    return mixed ^ (mixed >>> 31);
+  }
+
   public boolean isSameInode(@Nullable FileStatus other) {
     return other != null && device == other.device && inode == other.inode;
   }

@@ -97,6 +97,7 @@ public final class JobChannel {
   private final Queue<Pending> pending = new ArrayDeque<>();
   private int pendingWeight;
   private boolean isWriting;
+  private boolean canCompare;
 
   /**
    * By handle: the path of a name below it. A handle is reused only once no failure can name it.
@@ -124,6 +125,15 @@ public final class JobChannel {
       sendDeferred(new Request(JobOperation.CREATE_PARENT, PARENT_HANDLE, ""));
     }
     return parent;
+  }
+
+  /** Declares that the job has {@link JobOperation#COMPARE_DIRECTORY}, which 0.6.0 lacks. */
+  public void setCanCompare(boolean value) {
+    canCompare = value;
+  }
+
+  boolean canCompare() {
+    return canCompare;
   }
 
   public OutputStream openStdout() {

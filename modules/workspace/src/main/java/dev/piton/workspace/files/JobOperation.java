@@ -37,7 +37,8 @@ enum JobOperation {
   WRITE_FILE("write"),
   READ_FILE("read"),
   LINK_FILE("link"),
-  LIST_STATUSES("list");
+  LIST_STATUSES("list"),
+  COMPARE_DIRECTORY("list");
 
   private static final List<JobOperation> ALL = List.of(values());
 

@@ -3,6 +3,7 @@ package dev.piton.workspace.files;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
+import dev.piton.workspace.files.ExpectedChildren.Outcome;
 import dev.piton.model.Utf8;
 import dev.piton.workspace.files.SystemCalls.Call;
 import java.io.ByteArrayOutputStream;
@@ -153,28 +154,63 @@ final class NativeDirectory extends Directory {
 
   @Override
   public List<String> listNames() {
-    if (wasListed) {
-      checkResult("list", "", calls.invoke(Call.LSEEK, descriptor, 0, 0, 0, 0));
-    }
-    wasListed = true;
     List<String> names = new ArrayList<>();
     try (Arena arena = Arena.ofConfined()) {
-      MemorySegment buffer = arena.allocate(BUFFER_BYTES, Long.BYTES);
-      while (true) {
-        int result =
-            calls.invoke(Call.GETDENTS64, descriptor, buffer.address(), BUFFER_BYTES, 0, 0);
-        // ENOENT means that the directory was removed.
-        if (!checkResultExcept(Errno.ENOENT, "list", "", result) || result == 0) {
-          break;
-        }
-        parseNames(buffer.asSlice(0, result).toArray(JAVA_BYTE), names);
-      }
+      visitNames(
+          arena.allocate(BUFFER_BYTES, Long.BYTES),
+          (bytes, start, end) -> names.add(FileNames.decodeName(bytes, start, end - start)));
     }
     names.sort(Utf8.ORDER);
     return names;
   }
 
-  private static void parseNames(byte[] records, List<String> names) {
+  /** {@code expected} is the encoding of {@link ExpectedChildren}. */
+  Outcome compareChildren(byte[] expected) {
+    ByteBuffer fields = ByteBuffer.wrap(expected).order(ByteOrder.LITTLE_ENDIAN);
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment buffer = arena.allocate(BUFFER_BYTES + expected.length, Long.BYTES);
+      MemorySegment.copy(expected, 0, buffer, JAVA_BYTE, BUFFER_BYTES, expected.length);
+      for (int offset = ExpectedChildren.HEADER_BYTES; offset < expected.length; offset++) {
+        long fingerprint = fields.getLong(offset);
+        offset += Long.BYTES;
+        long name = buffer.address() + BUFFER_BYTES + offset;
+        if (calls.invoke(Call.STATX, descriptor, name, AT_SYMLINK_NOFOLLOW, FileStatus.BASIC_FIELDS, buffer.address()) < 0) {
+          return Outcome.DIFFERENT;
+        }
+        FileStatus status = FileStatus.readFrom(buffer);
+        if (status.isMountRoot() || status.computeFingerprint(fields.getLong(0)) != fingerprint) {
+          return Outcome.DIFFERENT;
+        }
+        while (expected[offset] != 0) {
+          offset++;
+        }
+      }
+      long[] hashSum = {0};
+      visitNames(buffer, (bytes, start, end) -> hashSum[0] += ExpectedChildren.hashName(bytes, start, end));
+      return hashSum[0] == fields.getLong(Long.BYTES) ? Outcome.EQUAL : Outcome.EQUAL_FILES;
+    }
+  }
+
+  private interface NameVisitor {
+    void visitName(byte[] bytes, int start, int end);
+  }
+
+  private void visitNames(MemorySegment buffer, NameVisitor visitor) {
+    if (wasListed) {
+      checkResult("list", "", calls.invoke(Call.LSEEK, descriptor, 0, 0, 0, 0));
+    }
+    wasListed = true;
+    while (true) {
+      int result = calls.invoke(Call.GETDENTS64, descriptor, buffer.address(), BUFFER_BYTES, 0, 0);
+      // ENOENT means that the directory was removed.
+      if (!checkResultExcept(Errno.ENOENT, "list", "", result) || result == 0) {
+        return;
+      }
+      parseNames(buffer.asSlice(0, result).toArray(JAVA_BYTE), visitor);
+    }
+  }
+
+  private static void parseNames(byte[] records, NameVisitor visitor) {
     ByteBuffer buffer = ByteBuffer.wrap(records).order(ByteOrder.nativeOrder());
     for (int offset = 0;
         offset < records.length;
@@ -184,9 +220,9 @@ final class NativeDirectory extends Directory {
       while (records[end] != 0) {
         end++;
       }
-      String name = FileNames.decodeName(records, start, end - start);
-      if (!name.equals(".") && !name.equals("..")) {
-        names.add(name);
+      boolean isDots = end - start <= 2 && records[start] == '.' && records[end - 1] == '.';
+      if (!isDots) {
+        visitor.visitName(records, start, end);
       }
     }
   }
@@ -268,6 +304,9 @@ final class NativeDirectory extends Directory {
               .putInt(flags.get(JAVA_INT, 0))
               .putInt(project.get(JAVA_INT, FSXATTR_PROJECT_OFFSET))
               .array());
+      if (calls.invoke(Call.FLISTXATTR, descriptor, 0, 0, 0, 0) <= 0) {
+        return attributes.toByteArray();
+      }
       MemorySegment names = arena.allocate(MAX_XATTR_BYTES);
       MemorySegment value = arena.allocate(MAX_XATTR_BYTES);
       int namesLength =

@@ -2,6 +2,7 @@ package dev.piton.workspace.files;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.workspace.files.ExpectedChildren.Outcome;
 import dev.piton.model.Digest;
 import dev.piton.model.FileMode;
 import dev.piton.model.RepositoryPath;
@@ -115,6 +116,45 @@ final class NativePipeline implements FilePipeline {
           }
           return () -> listener.accept(children);
         });
+  }
+
+  @Override
+  public void compareDirectory(
+      RepositoryPath path,
+      ExpectedChildren expected,
+      @Nullable DirectoryAccess access,
+      Consumer<Outcome> listener) {
+    // The root's descriptor is shared, and has a position.
+    if (expected.isTooLarge() || path.isRoot()) {
+      listener.accept(Outcome.DIFFERENT);
+      return;
+    }
+    byte[] data = expected.encode();
+    submitAction(
+        path,
+        data.length,
+        cursor -> {
+          Outcome outcome = compareChildren(cursor, path, data, access);
+          return () -> listener.accept(outcome);
+        });
+  }
+
+  private static Outcome compareChildren(
+      DirectoryCursor cursor, RepositoryPath path, byte[] data, @Nullable DirectoryAccess access) {
+    try {
+      Directory directory = cursor.findDirectory(path);
+      // Only an exchange depends on a directory's own status.
+      return directory == null
+              || (access != null
+                  && (directory.getStatus().isMountRoot() || !directory.readAccess().equals(access)))
+          ? Outcome.DIFFERENT
+          : ((NativeDirectory) directory).compareChildren(data);
+    } catch (SystemCallException e) {
+      if (e.getErrno() != Errno.EACCES) {
+        throw e;
+      }
+      return Outcome.DIFFERENT;
+    }
   }
 
   @Override

@@ -1,5 +1,8 @@
 package dev.piton.workspace.files;
 
+import java.nio.BufferUnderflowException;
+import java.util.Arrays;
+import dev.piton.workspace.files.ExpectedChildren.Outcome;
 import dev.piton.model.Digest;
 import dev.piton.model.FileMode;
 import dev.piton.model.RepositoryPath;
@@ -114,6 +117,38 @@ final class RemotePipeline implements FilePipeline {
           }
           listener.accept(children);
         });
+  }
+
+  @Override
+  public void compareDirectory(
+      RepositoryPath path,
+      ExpectedChildren expected,
+      @Nullable DirectoryAccess access,
+      Consumer<Outcome> listener) {
+    if (expected.isTooLarge() || path.isRoot() || !channel.canCompare()) {
+      listener.accept(Outcome.DIFFERENT);
+      return;
+    }
+    // With a value, the reply has the directory's status and attributes.
+    channel.sendBatched(
+        new Request(
+            JobOperation.COMPARE_DIRECTORY, rootHandle, path.toString(), 0, access == null ? 0 : 1, expected.encode()),
+        0,
+        reply -> {
+          boolean isComparable = (reply.result() == 0 || reply.result() == 1) && (access == null || hasAccess(reply, access));
+          listener.accept(!isComparable ? Outcome.DIFFERENT : reply.result() == 0 ? Outcome.EQUAL : Outcome.EQUAL_FILES);
+        });
+  }
+
+  private static boolean hasAccess(Reply reply, DirectoryAccess access) {
+    try {
+      ByteBuffer data = reply.wrapBytes();
+      FileStatus status = FileStatus.readFrom(data);
+      byte[] attributes = Arrays.copyOfRange(reply.bytes(), data.position(), data.limit());
+      return !status.isMountRoot() && DirectoryAccess.of(status, attributes).equals(access);
+    } catch (BufferUnderflowException | IndexOutOfBoundsException _) {
+      return false; // A listener must not throw.
+    }
   }
 
   @Override

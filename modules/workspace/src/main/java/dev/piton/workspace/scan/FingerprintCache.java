@@ -48,20 +48,8 @@ final class FingerprintCache {
     if (fingerprints.length == 0) {
       return;
     }
-    try (IndexReader reader =
-        new IndexReader(workspace.getMetadata(), Layout.INDEX, state.generation())) {
-      workspace.replaceIndex(
-          state,
-          writer -> {
-            int position = 0;
-            for (IndexEntry entry; (entry = reader.readEntry()) != null; position++) {
-              if (position < fingerprints.length
-                  && fingerprints[position] != IndexEntry.NO_FINGERPRINT) {
-                entry = new IndexEntry(entry.path(), entry.version(), fingerprints[position]);
-              }
-              writer.appendEntry(entry);
-            }
-          });
+    try (IndexReader reader = workspace.reopenIndex(state)) {
+      workspace.replaceIndex(state, writer -> reader.copyEntries(fingerprints, writer));
     } catch (SystemCallException _) {
       // The old index stays valid; the next scan reads the files again.
     }

@@ -2,6 +2,7 @@ package dev.piton.workspace.scan;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.workspace.state.DirtyDirectories;
 import dev.piton.api.Repository;
 import dev.piton.model.FileMode;
 import dev.piton.model.Limits;
@@ -70,6 +71,7 @@ public final class WorkspaceScanner {
   private final boolean forcesDirectories;
   private final ScanResult result;
   private final Set<RepositoryPath> nestedRoots = new TreeSet<>();
+  private DirtyDirectories dirty = DirtyDirectories.createAll();
   private int position;
 
   private WorkspaceScanner(
@@ -200,6 +202,10 @@ public final class WorkspaceScanner {
       LockedWorkspace workspace, WorkspaceState state, @Nullable PathSelection forced) {
     Directory root = workspace.getRoot();
     PathSelection selection = PathSelection.of(state.paths());
+    // A mount's index has only its changed directories already.
+    if (scanned.isSelected() && !workspace.isMount()) {
+      dirty = workspace.findDirtyDirectories(state, null);
+    }
     try (verifier) {
       scanDirectory(
           new Scope(root, RepositoryPath.ROOT, selection, scanned, forced, null), root.listNames());
@@ -248,6 +254,10 @@ public final class WorkspaceScanner {
     Directory directory = scope.directory;
     RepositoryPath path = scope.path.resolve(name);
     if (!entry.path().equals(path)) {
+      if (!dirty.mayDifferWithin(path)) {
+        position += index.skipSubtree(path);
+        return;
+      }
       try (Directory child = directory.findDirectory(name)) {
         if (child != null) {
           scanChild(scope, child, path, false);
@@ -256,6 +266,10 @@ public final class WorkspaceScanner {
           reportDeletionsBelow(path);
         }
       }
+      return;
+    }
+    if (!dirty.mayHaveChangedFile(scope.path)) {
+      skipEntry();
       return;
     }
     FileStatus status = directory.findStatus(name);

@@ -21,6 +21,15 @@ public record FileVersion(FileMode mode, BlobId blob, long sizeBytes) {
   public static final FileVersion SUBMODULE =
       new FileVersion(FileMode.SUBMODULE, new BlobId(new Digest(0, 0, 0, 0)), 0);
 
+  /** Stands for a directory of {@code fileCount} entries, which are as an index lists them. */
+  public static FileVersion ofSubtree(long fileCount) {
+    return new FileVersion(FileMode.SUBMODULE, SUBMODULE.blob, fileCount);
+  }
+
+  public boolean isSubtree() {
+    return mode == FileMode.SUBMODULE && sizeBytes > 0 && blob.equals(SUBMODULE.blob);
+  }
+
   /** {@code value} is a file or a submodule. */
   public static FileVersion of(TreeValue value) {
     return value instanceof TreeValue.File file

@@ -20,31 +20,21 @@ public record IndexEntry(RepositoryPath path, FileVersion version, long fingerpr
 
   /** Returns a positive value. It covers the boot id, so a reboot invalidates every fingerprint. */
   public static long computeFingerprint(FileStatus status) {
-    return (mixValue(hashContentStatus(status), status.changedNanos()) >>> 1) | 1;
+    return status.computeFingerprint(getFingerprintSeed());
   }
 
   /** As {@link #computeFingerprint}, but a link or a rename keeps it. No index has such a value. */
   static long computeContentFingerprint(FileStatus status) {
-    return (hashContentStatus(status) >>> 1) | 1;
+    return (status.hashContentStatus(getFingerprintSeed()) >>> 1) | 1;
   }
 
-  private static long hashContentStatus(FileStatus status) {
-    long hash = mixValue(BootId.getCurrent().text().hashCode(), status.inode());
-    hash = mixValue(mixValue(hash, status.sizeBytes()), status.mode());
-    return mixValue(hash, status.modifiedNanos());
+  static long getFingerprintSeed() {
+    return BootId.getCurrent().text().hashCode();
   }
 
   /** Identifies the file with {@code status} to a {@link TreeListing} after an exchange. */
   public IndexEntry withContentStatus(FileStatus status) {
     return new IndexEntry(path, version, computeContentFingerprint(status));
-  }
-
-  // The finalizer of SplitMix64.
-  private static long mixValue(long hash, long value) {
-    long mixed = hash + value;
-    mixed = (mixed ^ (mixed >>> 30)) * 0xbf58476d1ce4e5b9L;
-    mixed = (mixed ^ (mixed >>> 27)) * 0x94d049bb133111ebL;
-    return mixed ^ (mixed >>> 31);
   }
 
   /** Returns whether the file {@code path().getName()} with {@code status} has this version. */

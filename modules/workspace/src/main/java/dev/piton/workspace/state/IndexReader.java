@@ -11,16 +11,20 @@ import dev.piton.workspace.files.OpenFile;
 import java.nio.ByteBuffer;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Streams what {@link IndexWriter} wrote, holding one block. Not thread-safe. */
+/**
+ * Streams what {@link IndexWriter} wrote, holding one block. An entry that is only skipped or
+ * copied is never decoded. Not thread-safe.
+ */
 public final class IndexReader implements AutoCloseable {
   private final OpenFile file;
   private final long generation;
-  private Decoder block = new Decoder(new byte[0]);
-  private RepositoryPath parent = RepositoryPath.ROOT;
-  private @Nullable IndexEntry next;
+  private final IndexRecord record = new IndexRecord();
+  private boolean hasRecord;
   private boolean isAtEnd;
+  private @Nullable IndexEntry next;
 
   public IndexReader(Directory directory, String name, long generation) {
     this.file = directory.openFile(name);
@@ -42,16 +46,27 @@ public final class IndexReader implements AutoCloseable {
     }
   }
 
-  /** Returns the next entry without consuming it, or null at the end. */
-  public @Nullable IndexEntry peekEntry() {
-    if (next == null && !isAtEnd && !block.hasRemaining()) {
+  /** Returns the next entry in its stored form, which is valid until it is skipped, or null. */
+  @Nullable IndexRecord peekRecord() {
+    if (!hasRecord && !isAtEnd && !record.hasNext()) {
       readBlock();
     }
-    if (next == null && !isAtEnd) {
-      parent = block.readBoolean() ? block.readPath() : parent;
-      next =
-          new IndexEntry(
-              parent.resolve(block.readString()), FileVersion.readFrom(block), block.readVarint());
+    if (!hasRecord && !isAtEnd) {
+      record.parseNext();
+      hasRecord = true;
+    }
+    return hasRecord ? record : null;
+  }
+
+  void skipRecord() {
+    hasRecord = false;
+    next = null;
+  }
+
+  /** Returns the next entry without consuming it, or null at the end. */
+  public @Nullable IndexEntry peekEntry() {
+    if (next == null && peekRecord() != null) {
+      next = record.decodeEntry();
     }
     return next;
   }
@@ -59,13 +74,44 @@ public final class IndexReader implements AutoCloseable {
   /** Returns null at the end. */
   public @Nullable IndexEntry readEntry() {
     IndexEntry entry = peekEntry();
-    next = null;
+    skipRecord();
     return entry;
+  }
+
+  /** Consumes the next entries that are below {@code directory}, and returns their number. */
+  public int skipSubtree(RepositoryPath directory) {
+    byte[] path = directory.toBytes();
+    int count = 0;
+    for (; peekRecord() != null && record.isBelow(path); count++) {
+      skipRecord();
+    }
+    return count;
+  }
+
+  /** Consumes the entries through those below {@code directory}, which {@code writer} gets. */
+  void copySubtree(RepositoryPath directory, IndexWriter writer) {
+    byte[] path = directory.toBytes();
+    while (peekRecord() != null && record.comparePath(path) < 0) {
+      skipRecord();
+    }
+    for (; peekRecord() != null && record.isBelow(path); skipRecord()) {
+      writer.appendRecord(record, record.getFingerprint());
+    }
   }
 
   /** Consumes the remaining entries. */
   public Iterator<IndexEntry> iterateEntries() {
+    return iterateEntries(_ -> true);
+  }
+
+  /**
+   * As above, with one {@link FileVersion#ofSubtree} in place of the entries of each outermost
+   * directory that {@code isExpanded} rejects.
+   */
+  public Iterator<IndexEntry> iterateEntries(Predicate<RepositoryPath> isExpanded) {
     return new Iterator<>() {
+      private RepositoryPath expanded = RepositoryPath.ROOT;
+
       @Override
       public boolean hasNext() {
         return peekEntry() != null;
@@ -73,7 +119,19 @@ public final class IndexReader implements AutoCloseable {
 
       @Override
       public IndexEntry next() {
-        return requireNonNull(readEntry(), "the index has no more entries");
+        IndexEntry entry = requireNonNull(peekEntry(), "the index has no more entries");
+        while (!entry.path().isBelow(expanded)) {
+          expanded = expanded.getParent();
+        }
+        while (!entry.path().isChildOf(expanded)) {
+          RepositoryPath directory = expanded.resolve(entry.path().getComponentBelow(expanded));
+          if (!isExpanded.test(directory)) {
+            return new IndexEntry(directory, FileVersion.ofSubtree(skipSubtree(directory)));
+          }
+          expanded = directory;
+        }
+        skipRecord();
+        return entry;
       }
     };
   }
@@ -92,18 +150,17 @@ public final class IndexReader implements AutoCloseable {
             && header.getInt() == IndexWriter.computeChecksum(payload)
             && header.getLong() == generation,
         "an index block has the wrong checksum or generation");
-    block = new Decoder(payload);
+    record.setBlock(payload);
     isAtEnd = length == 0;
   }
 
   /** Passes the remaining entries to {@code writer}, with {@code differences} applied in order. */
   public void copyEntries(List<TreeDiff.Difference> differences, IndexWriter writer) {
     for (TreeDiff.Difference difference : differences) {
-      for (IndexEntry entry;
-          (entry = peekEntry()) != null && entry.path().compareTo(difference.path()) <= 0; ) {
-        readEntry();
-        if (!entry.path().equals(difference.path())) {
-          writer.appendEntry(entry);
+      byte[] path = difference.path().toBytes();
+      for (int order; peekRecord() != null && (order = record.comparePath(path)) <= 0; skipRecord()) {
+        if (order < 0) {
+          writer.appendRecord(record, record.getFingerprint());
         }
       }
       if (difference.newValue() != null) {
@@ -111,8 +168,15 @@ public final class IndexReader implements AutoCloseable {
             new IndexEntry(difference.path(), FileVersion.of(difference.newValue())));
       }
     }
-    for (IndexEntry entry; (entry = readEntry()) != null; ) {
-      writer.appendEntry(entry);
+    copyEntries(new long[0], writer);
+  }
+
+  /** Passes the remaining entries to {@code writer}, with the {@code fingerprints} that are set. */
+  public void copyEntries(long[] fingerprints, IndexWriter writer) {
+    for (int position = 0; peekRecord() != null; position++, skipRecord()) {
+      boolean isSet =
+          position < fingerprints.length && fingerprints[position] != IndexEntry.NO_FINGERPRINT;
+      writer.appendRecord(record, isSet ? fingerprints[position] : record.getFingerprint());
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.piton.workspace.state;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 import dev.piton.model.Encoder;
 import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.files.Directory;
@@ -15,10 +17,14 @@ public final class IndexWriter implements AutoCloseable {
   static final int HEADER_BYTES = 2 * Integer.BYTES + Long.BYTES;
   static final int BLOCK_BYTES = 64 << 10;
 
+  /** Above the lengths, the version and the fingerprint of an entry. */
+  private static final int MAX_FIXED_FIELD_BYTES = 80;
+
   private final OpenFile file;
   private final long generation;
-  private Encoder block = new Encoder(8 << 10);
-  private RepositoryPath parent = RepositoryPath.ROOT;
+  private ByteBuffer block = ByteBuffer.allocate(8 << 10).position(HEADER_BYTES);
+  private byte[] parent = new byte[0];
+  private @Nullable IndexReader subtreeSource;
 
   /** {@code name} must not exist. */
   public IndexWriter(Directory directory, String name, long generation) {
@@ -26,16 +32,57 @@ public final class IndexWriter implements AutoCloseable {
     this.generation = generation;
   }
 
+  /** Lets {@link #appendEntry} take a subtree, whose entries it copies from {@code source}. */
+  public void setSubtreeSource(IndexReader source) {
+    subtreeSource = source;
+  }
+
   public void appendEntry(IndexEntry entry) {
-    boolean hasSameParent = entry.path().isChildOf(parent);
-    parent = hasSameParent ? parent : entry.path().getParent();
-    block.writeOptional(hasSameParent ? null : parent, (path, output) -> output.writePath(path));
-    entry.version().writeTo(block.writeString(entry.path().getName()));
-    block.writeVarint(entry.fingerprint());
-    if (block.getSizeBytes() >= BLOCK_BYTES) {
-      writeBlock(false);
-      block = new Encoder(BLOCK_BYTES + (8 << 10));
+    if (subtreeSource != null && entry.version().isSubtree()) {
+      subtreeSource.copySubtree(entry.path(), this);
+      return;
     }
+    byte[] parentPath = entry.path().getParent().toBytes();
+    Encoder encoder = new Encoder().writeString(entry.path().getName());
+    entry.version().writeTo(encoder);
+    byte[] body = encoder.toByteArray();
+    beginEntry(parentPath, parentPath.length, body.length);
+    block.put(body);
+    finishEntry(entry.fingerprint());
+  }
+
+  void appendRecord(IndexRecord record, long fingerprint) {
+    beginEntry(record.getPathBytes(), record.getParentLength(), record.getPathLength());
+    record.writeBody(block);
+    finishEntry(fingerprint);
+  }
+
+  private void beginEntry(byte[] path, int parentLength, int minBodyBytes) {
+    int maxEntryBytes = parentLength + minBodyBytes + MAX_FIXED_FIELD_BYTES;
+    if (block.remaining() < maxEntryBytes) {
+      block = ByteBuffer.allocate(2 * block.capacity() + maxEntryBytes).put(block.flip());
+    }
+    boolean hasSameParent = Arrays.equals(path, 0, parentLength, parent, 0, parent.length);
+    putVarint(hasSameParent ? 0 : 1);
+    if (!hasSameParent) {
+      parent = Arrays.copyOf(path, parentLength);
+      putVarint(parentLength);
+      block.put(parent);
+    }
+  }
+
+  private void finishEntry(long fingerprint) {
+    putVarint(fingerprint);
+    if (block.position() >= HEADER_BYTES + BLOCK_BYTES) {
+      writeBlock(false);
+    }
+  }
+
+  private void putVarint(long value) {
+    for (; value >= 0x80; value >>>= 7) {
+      block.put((byte) (value | 0x80));
+    }
+    block.put((byte) value);
   }
 
   /** Completes the file. Without this call, readers reject it. */
@@ -48,15 +95,18 @@ public final class IndexWriter implements AutoCloseable {
   }
 
   private void writeBlock(boolean isLast) {
-    byte[] payload = block.toByteArray();
-    boolean needsTerminator = isLast && payload.length > 0;
-    ByteBuffer buffer =
-        ByteBuffer.allocate(payload.length + HEADER_BYTES * (needsTerminator ? 2 : 1));
-    buffer.putInt(payload.length).putInt(computeChecksum(payload)).putLong(generation).put(payload);
+    int payloadBytes = block.position() - HEADER_BYTES;
+    boolean needsTerminator = isLast && payloadBytes > 0;
+    CRC32C checksum = new CRC32C();
+    checksum.update(block.array(), HEADER_BYTES, payloadBytes);
+    ByteBuffer output =
+        ByteBuffer.wrap(Arrays.copyOf(block.array(), block.position() + (needsTerminator ? HEADER_BYTES : 0)));
+    output.putInt(payloadBytes).putInt((int) checksum.getValue()).putLong(generation);
     if (needsTerminator) {
-      buffer.putInt(0).putInt(computeChecksum(new byte[0])).putLong(generation);
+      output.position(block.position()).putInt(0).putInt(computeChecksum(new byte[0])).putLong(generation);
     }
-    file.writeBytes(buffer.array());
+    file.writeBytes(output.array());
+    block.position(HEADER_BYTES);
   }
 
   static int computeChecksum(byte[] bytes) {

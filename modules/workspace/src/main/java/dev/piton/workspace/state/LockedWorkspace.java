@@ -3,6 +3,7 @@ package dev.piton.workspace.state;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.workspace.files.DirectoryAccess;
 import dev.piton.api.Repository;
 import dev.piton.api.Walker;
 import dev.piton.api.Want;
@@ -310,6 +311,21 @@ public final class LockedWorkspace implements AutoCloseable {
     if (!isIntact || !entries.equals(earlierEntries)) {
       replaceIndex(state, writer -> entries.forEach(writer::appendEntry));
     }
+  }
+
+  /** Compares the files with the index, which {@link #openIndex} has checked. */
+  public DirtyDirectories findDirtyDirectories(WorkspaceState state, @Nullable DirectoryAccess access) {
+    DirtyDirectories dirty =
+        DirtyDirectories.createEmpty(getMetadata().getChildStatus(Layout.INDEX).sizeBytes());
+    try (IndexReader index = reopenIndex(state)) {
+      dirty.compareTree(root, index, access);
+    }
+    return dirty;
+  }
+
+  /** Opens the index, which {@link #openIndex} has checked. */
+  public IndexReader reopenIndex(WorkspaceState state) {
+    return new IndexReader(getMetadata(), Layout.INDEX, state.generation());
   }
 
   /** Returns whether the base is a draft that was made here, rather than only checked out. */
