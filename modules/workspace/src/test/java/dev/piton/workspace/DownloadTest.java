@@ -178,7 +178,7 @@ class DownloadTest {
     }
     TestRepository repository = new TestRepository();
     Path target = parent.resolve("job");
-    // The second round corrects the listing of a reused workspace.
+    // The second round corrects the listing of a reused workspace with other paths.
     for (int round = 0; round < 2; round++) {
       Tip stale = repository.replaceFiles(Map.copyOf(files));
       files.remove("d0/f" + round);
@@ -188,7 +188,7 @@ class DownloadTest {
       repository.forceSpeculationAt(stale);
 
       Checkout.checkOut(
-          repository, new CheckoutRequest(target, List.of(), Revision.main(), false, parent));
+          repository, new CheckoutRequest(target, round == 0 ? List.of() : WorkspaceFixture.toPaths("", "a"), Revision.main(), false, parent));
 
       assertThat(TestFiles.readFiles(target)).isEqualTo(files);
       try (Workspace workspace =

@@ -52,6 +52,11 @@ public final class CheckoutCommand implements JobCommand {
       description = "Leave the files that .gitignore matches, such as build outputs.")
   private boolean keepsIgnored;
 
+  @Option(
+      names = "--in-place",
+      description = "Change a workspace file by file. It is faster, and a kill can leave files missing until the next command.")
+  private boolean isInPlace;
+
   @Mixin private RevisionOption revision;
   @Mixin private JsonOption json;
 
@@ -79,6 +84,7 @@ public final class CheckoutCommand implements JobCommand {
             invocation.getCheckoutRevision(revision.getRevision()),
             isClean,
             keepsIgnored,
+            isInPlace,
             invocation.getWorkingDirectory());
     Base base;
     Reporter reporter;

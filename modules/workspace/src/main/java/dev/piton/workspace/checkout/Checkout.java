@@ -153,10 +153,11 @@ public final class Checkout {
     }
     boolean isCleaned = request.discardsLocalData() && isWorkspace;
     WorkspaceState state;
-    IndexReader index;
     try {
       state = workspace.recoverState();
-      index = state == null ? null : workspace.openIndex(state, () -> repository);
+      if (state != null) {
+        workspace.openIndex(state, () -> repository).close();
+      }
     } catch (WorkspaceException | PitonException e) {
       if (!isCleaned
           || (e instanceof PitonException error && error.getCode() != ErrorCode.NOT_FOUND)) {
@@ -164,20 +165,10 @@ public final class Checkout {
       }
       // The state is damaged, or its base is unknown to the server.
       state = null;
-      index = null;
     }
     if (state != null || (isCleaned && request.keepsIgnored())) {
-      try (IndexReader entries = index;
-          ReusePlan plan = new ReusePlan(workspace)) {
-        return new WorkspaceReuse(
-                repository,
-                request,
-                download,
-                progress,
-                workspace,
-                state,
-                entries == null ? Collections.emptyIterator() : entries.iterateEntries(),
-                plan)
+      try (ReusePlan plan = new ReusePlan(workspace, repository)) {
+        return new WorkspaceReuse(repository, request, download, progress, workspace, state, plan)
             .replaceFiles(parent, name);
       }
     }
@@ -222,7 +213,7 @@ public final class Checkout {
           workspace.checkRemovals();
         } else {
           transaction.recordIntent(false, _ -> {});
-          if (!new SubstituteRoot(workspace, transaction).tryPublishAll(parent, name)) {
+          if (request.isInPlace() || !new SubstituteRoot(workspace, transaction).tryPublishAll(parent, name)) {
             transaction.applyIntent();
           }
         }

@@ -12,6 +12,7 @@ import java.util.List;
  * @param paths empty selects everything
  * @param discardsLocalData whether local edits and untracked files may be removed
  * @param keepsIgnored whether untracked files that {@code .gitignore} matches stay
+ * @param isInPlace whether an existing directory may lack files after a kill, to save time
  * @param workingDirectory the caller's, which keeps its inode
  */
 public record CheckoutRequest(
@@ -20,7 +21,18 @@ public record CheckoutRequest(
     Revision revision,
     boolean discardsLocalData,
     boolean keepsIgnored,
+    boolean isInPlace,
     Path workingDirectory) {
+  public CheckoutRequest(
+      Path directory,
+      List<RepositoryPath> paths,
+      Revision revision,
+      boolean discardsLocalData,
+      boolean keepsIgnored,
+      Path workingDirectory) {
+    this(directory, paths, revision, discardsLocalData, keepsIgnored, false, workingDirectory);
+  }
+
   public CheckoutRequest(
       Path directory,
       List<RepositoryPath> paths,

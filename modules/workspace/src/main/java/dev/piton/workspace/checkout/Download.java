@@ -167,8 +167,8 @@ public final class Download implements AutoCloseable {
   }
 
   /** Throws NOT_FOUND if a path is absent, without fetching content. */
-  void checkPathsExist() {
-    walkPaths(
+  Base checkPathsExist() {
+    return walkPaths(
             repository, mainTip == null ? revision.resolveId(repository) : awaitMain().changeset())
         .requireBase();
   }

@@ -71,7 +71,6 @@ final class FileLinks {
     WorkspaceState state = requireNonNull(published.recoverState());
     try (IndexReader index =
         new IndexReader(published.getMetadata(), Layout.INDEX, state.generation())) {
-      EntryCursor cursor = new EntryCursor(index::iterateEntries);
       published.replaceIndex(
           state,
           writer -> {
@@ -80,8 +79,11 @@ final class FileLinks {
                 published.getExecutableBit(),
                 entries,
                 file -> {
+                  if (file.getEntry().version().isSubtree()) {
+                    return;
+                  }
                   IndexEntry entry =
-                      requireNonNull(cursor.advanceTo(file.getEntry().path(), writer::appendEntry));
+                      requireNonNull(index.copyEntriesBefore(file.getEntry().path(), writer));
                   FileStatus status = file.getStatus();
                   // Any later write moves the modification time, since that precedes the scan.
                   writer.appendEntry(
@@ -89,7 +91,7 @@ final class FileLinks {
                           ? entry.withStatus(status, Long.MAX_VALUE)
                           : entry);
                 });
-            cursor.forEachRemaining(writer::appendEntry);
+            index.copyEntries(List.of(), writer);
           });
     }
   }

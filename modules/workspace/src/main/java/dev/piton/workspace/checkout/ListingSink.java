@@ -1,5 +1,9 @@
 package dev.piton.workspace.checkout;
 
+import dev.piton.model.GitCommitId;
+import dev.piton.model.Limits;
+import dev.piton.model.FileMode;
+import dev.piton.api.Repository;
 import dev.piton.model.BlobRef;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
@@ -23,6 +27,10 @@ import java.util.stream.StreamSupport;
 
 /** Lists the files of a checkout without their content. Not thread-safe. */
 final class ListingSink implements FileSink, AutoCloseable {
+  /** A submodule is an empty directory, whatever its commit. */
+  private static final TreeValue ANY_SUBMODULE = new TreeValue.Submodule(new GitCommitId("0".repeat(40)));
+
+  private final Repository repository;
   private final EntrySpool entries;
 
   /** The values that a version does not determine: submodules and files with a manifest. */
@@ -33,7 +41,8 @@ final class ListingSink implements FileSink, AutoCloseable {
 
   private Set<RepositoryPath> correctedPaths = Set.of();
 
-  ListingSink(LockedWorkspace workspace) {
+  ListingSink(LockedWorkspace workspace, Repository repository) {
+    this.repository = repository;
     entries = new EntrySpool(workspace, "target");
   }
 
@@ -63,10 +72,20 @@ final class ListingSink implements FileSink, AutoCloseable {
   TreeValue getValue(IndexEntry entry) {
     FileVersion version = entry.version();
     TreeValue value = values.get(version);
-    return value != null
-        ? value
-        : new TreeValue.File(
-            version.mode(), new BlobRef(version.blob(), version.sizeBytes(), null));
+    if (value != null || version.mode() == FileMode.SUBMODULE) {
+      return Objects.requireNonNullElse(value, ANY_SUBMODULE);
+    }
+    // An entry of the index lacks its manifest.
+    return new TreeValue.File(
+        version.mode(),
+        version.sizeBytes() > Limits.MAX_OBJECT_BYTES
+            ? repository.findBlob(version.blob())
+            : new BlobRef(version.blob(), version.sizeBytes(), null));
+  }
+
+  /** Returns the entries as they were before {@link #applyDifferences}. */
+  Iterable<IndexEntry> getUncorrectedEntries() {
+    return entries;
   }
 
   @Override
@@ -84,7 +103,7 @@ final class ListingSink implements FileSink, AutoCloseable {
     addEntry(entry);
   }
 
-  private void addEntry(IndexEntry entry) {
+  void addEntry(IndexEntry entry) {
     if (correctedPaths.isEmpty()) {
       entries.appendEntry(entry);
     } else {

@@ -1,5 +1,7 @@
 package dev.piton.workspace.checkout;
 
+import dev.piton.workspace.state.WorkspaceException;
+import dev.piton.api.Repository;
 import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.files.FileStatus;
 import dev.piton.workspace.files.MemoryCharge;
@@ -16,7 +18,7 @@ import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
-/** The tracked files that a checkout keeps, removes and adds. Every list is in path order. */
+/** The tracked files that a checkout keeps, removes and adds. Every list is in path order. A kept directory may be one {@link FileVersion#ofSubtree}. */
 final class ReusePlan implements AutoCloseable {
   /** The files of the new changeset, which precede {@link #compareFiles}. */
   final ListingSink target;
@@ -47,9 +49,9 @@ final class ReusePlan implements AutoCloseable {
   /** The deepest path at or above every change. */
   private @Nullable RepositoryPath changedPath;
 
-  ReusePlan(LockedWorkspace workspace) {
+  ReusePlan(LockedWorkspace workspace, Repository repository) {
     this.workspace = workspace;
-    target = new ListingSink(workspace);
+    target = new ListingSink(workspace, repository);
     kept = new EntrySpool(workspace, "kept");
     outgoing = new EntrySpool(workspace, "outgoing");
     incoming = new EntrySpool(workspace, "incoming");
@@ -86,6 +88,9 @@ final class ReusePlan implements AutoCloseable {
     IndexEntry replacement =
         newEntries.advanceTo(entry.path(), added -> addChange(incoming, added));
     FileStatus status = file.getStatus();
+    if (status == null && entry.version().isSubtree()) {
+      throw new WorkspaceException("directory=" + entry.path() + " was removed during the checkout");
+    }
     recordEdit(file, editedPaths);
     if (status != null) {
       recordMountPoint(entry.path(), status);
@@ -154,6 +159,19 @@ final class ReusePlan implements AutoCloseable {
     return parent.resolve(path.getComponentBelow(parent));
   }
 
+  long countKeptFiles(RepositoryPath subtree) {
+    long count = 0;
+    for (IndexEntry entry : selectWithin(kept, subtree)) {
+      count += entry.version().isSubtree() ? entry.version().sizeBytes() : 1;
+    }
+    return count;
+  }
+
+  boolean listsEveryFileWithin(RepositoryPath subtree) {
+    return StreamSupport.stream(selectWithin(kept, subtree).spliterator(), false)
+        .noneMatch(entry -> entry.version().isSubtree());
+  }
+
   boolean hasMountPointWithin(RepositoryPath subtree) {
     return mountPoints.stream().anyMatch(path -> path.isWithin(subtree));
   }
@@ -165,8 +183,12 @@ final class ReusePlan implements AutoCloseable {
             .iterator();
   }
 
+  /** Empties the plan, which can then be filled again. */
   @Override
   public void close() {
+    editedPaths.clear();
+    mountPoints.clear();
+    changedPath = null;
     target.close();
     Stream.of(kept, outgoing, incoming, linked, present, directories).forEach(EntrySpool::close);
   }

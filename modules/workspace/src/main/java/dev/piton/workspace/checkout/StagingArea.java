@@ -35,8 +35,9 @@ final class StagingArea implements AutoCloseable {
   private final Directory parent;
   private final String containerName;
   private final Directory container;
-  private final Directory directory;
+  private Directory directory;
   private String name;
+  private boolean keepsSpare;
 
   /** Whether {@code name} may no longer be the staged directory. */
   private boolean isPublished;
@@ -140,7 +141,9 @@ final class StagingArea implements AutoCloseable {
           continue;
         }
         if (!RootExchange.isFormerRoot(name, candidate)) {
-          container.removeTree(name);
+          if (!SpareRoot.isRetained(name, candidate)) {
+            container.removeTree(name);
+          }
           continue;
         }
         if (RootExchange.isRetained(parent, name, candidate)) {
@@ -208,44 +211,96 @@ final class StagingArea implements AutoCloseable {
   }
 
   /**
-   * Runs {@code changeRoot} while the path of {@code workspace} leads to a substitute, which {@code
-   * stageFiles} fills unless it returns false. The substitute ends as a {@link DisplacedTree}.
-   * Returns false, without running {@code changeRoot}, if there can be none.
+   * Returns an area that can take the path of {@code workspace}, which is {@code targetName}, or
+   * null. With {@code usesSpare} it is the workspace's {@link SpareRoot}, if that exists.
    */
-  static boolean trySubstitute(
-      Directory parent,
-      String targetName,
-      LockedWorkspace workspace,
-      Predicate<Directory> stageFiles,
-      Runnable changeRoot) {
-    Directory root = workspace.getRoot();
-    FileStatus status = root.getStatus();
+  static @Nullable StagingArea tryOpenSubstitute(
+      Directory parent, String targetName, LockedWorkspace workspace, boolean usesSpare) {
+    FileStatus status = workspace.getRoot().getStatus();
     if (status.isMountRoot()) {
-      return false;
+      return null;
     }
-    boolean isExchanged = false;
-    try (StagingArea area = create(parent, false)) {
-      if (!area.tryCopyAccess(root, status) || !stageFiles.test(area.directory)) {
+    StagingArea area = null;
+    boolean isUsable = false;
+    try {
+      area = create(parent, false);
+      if (usesSpare) {
+        area.adoptSpare(SpareRoot.getName(targetName));
+      }
+      area.keepsSpare = usesSpare;
+      isUsable = area.tryCopyAccess(workspace.getRoot(), status);
+    } catch (SystemCallException | PitonException | WorkspaceException _) {
+      // The caller publishes in another way.
+    } finally {
+      if (area != null && !isUsable) {
+        area.close();
+      }
+    }
+    return isUsable ? area : null;
+  }
+
+  /** Under this area's name, a kill leaves an ordinary stale directory. */
+  private void adoptSpare(String spareName) {
+    Directory spare = container.findDirectory(spareName);
+    if (spare != null) {
+      Directory unused = spare;
+      try {
+        if (container.tryLockChild(spareName, spare)
+            && container.renameChild(spareName, container, name, Directory.RenameMode.REPLACE)) {
+          unused = directory;
+          directory = spare;
+          spare.removeTree(Layout.METADATA);
+        }
+      } finally {
+        unused.close();
+      }
+    }
+  }
+
+  /**
+   * Runs {@code changeRoot} while the path of {@code workspace} leads to this area, which {@code
+   * stageFiles} fills unless it returns false. The area ends as a {@link SpareRoot} or a {@link
+   * DisplacedTree}. Returns false, without running {@code changeRoot}, if it cannot take that path.
+   */
+  boolean trySubstitute(
+      String targetName, LockedWorkspace workspace, Predicate<Directory> stageFiles, Runnable changeRoot) {
+    try {
+      if (!stageFiles.test(directory)) {
         return false;
       }
-      area.exchangeWith(
+      exchangeWith(
           targetName,
-          RootExchange.recordSubstitution(
-              area.containerName, area.name, area.directory, root, targetName));
-      isExchanged = true;
-      try {
-        changeRoot.run();
-      } finally {
-        area.container.renameChild(area.name, parent, targetName, Directory.RenameMode.EXCHANGE);
-      }
-      RootExchange.adoptRoot(workspace, area.container, area.name);
-      return true;
-    } catch (SystemCallException | PitonException | WorkspaceException e) {
-      if (isExchanged) {
-        throw e;
-      }
+          RootExchange.recordSubstitution(containerName, name, directory, workspace.getRoot(), targetName));
+    } catch (SystemCallException | PitonException | WorkspaceException _) {
       RootExchange.removeRecords(workspace);
       return false;
+    }
+    try {
+      changeRoot.run();
+    } finally {
+      container.renameChild(name, parent, targetName, Directory.RenameMode.EXCHANGE);
+    }
+    // A file that was written by its path meanwhile must be saved.
+    if (keepsSpare
+        && isUnchanged(workspace)
+        && container.renameChild(name, container, SpareRoot.getName(targetName), Directory.RenameMode.NO_REPLACE)) {
+      RootExchange.removeRecords(workspace);
+      try {
+        SpareRoot.markRetired(directory, workspace);
+      } catch (SystemCallException _) {
+        // The next checkout removes a spare without marks.
+      }
+    } else {
+      RootExchange.adoptRoot(workspace, container, name);
+    }
+    return true;
+  }
+
+  private boolean isUnchanged(LockedWorkspace workspace) {
+    try {
+      return DisplacedTree.isAsRecorded(directory, workspace.getExecutableBit());
+    } catch (SystemCallException | PitonException | WorkspaceException _) {
+      return false; // The checkout is published, and must not fail for a cache.
     }
   }
 
@@ -275,7 +330,7 @@ final class StagingArea implements AutoCloseable {
   @Override
   public void close() {
     try (container;
-        directory) {
+        Directory _ = directory) {
       if (!isPublished) {
         container.removeTree(name);
       }

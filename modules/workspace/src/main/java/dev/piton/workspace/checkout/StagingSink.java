@@ -69,9 +69,13 @@ public final class StagingSink implements FileSink, AutoCloseable {
     isIndexComplete = true;
   }
 
-  /** Adds entries to the index whose files stay in the workspace. They are in order. */
-  void keepEntries(Iterable<IndexEntry> kept) {
+  /**
+   * Adds entries to the index whose files stay in the workspace. They are in order, and {@code
+   * subtreeSource} has the files of those that are subtrees.
+   */
+  void keepEntries(Iterable<IndexEntry> kept, @Nullable IndexReader subtreeSource) {
     index.keepEntries(kept);
+    index.getWriter().setSubtreeSource(subtreeSource);
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.piton.workspace.checkout;
 
 import static java.util.Objects.requireNonNull;
 
+import org.jspecify.annotations.Nullable;
 import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.files.Directories;
 import dev.piton.workspace.files.Directory;
@@ -54,11 +55,12 @@ final class SubstituteRoot {
     if (transaction.getStaging().listNames().size() <= 2) {
       return false;
     }
-    try (EntrySpool files = new EntrySpool(workspace, "linked")) {
+    try (EntrySpool files = new EntrySpool(workspace, "linked");
+        StagingArea area = StagingArea.tryOpenSubstitute(parent, name, workspace, false)) {
       AtomicLong startNanos = new AtomicLong();
       boolean isPublished =
-          tryPublish(
-              parent,
+          area != null && tryPublish(
+              area,
               name,
               (substitute, metadata) -> {
                 startNanos.set(workspace.readClockNanos());
@@ -75,18 +77,20 @@ final class SubstituteRoot {
     }
   }
 
-  /** The caller removes the substitute, which ends as a {@link DisplacedTree}. */
-  boolean tryPublishChanges(Directory parent, String name, ReusePlan plan) {
-    return !plan.hasMountPointWithin(RepositoryPath.ROOT)
-        && tryPublish(
-            parent, name, (substitute, metadata) -> linkChanges(substitute, metadata, plan));
+  /**
+   * The caller removes a substitute that ends as a {@link DisplacedTree}. {@code area} may be a
+   * spare, and {@code subtreeSource} has the files of the plan's subtrees.
+   */
+  boolean tryPublishChanges(
+      StagingArea area, String name, ReusePlan plan, @Nullable IndexReader subtreeSource) {
+    return tryPublish(
+        area, name, (substitute, metadata) -> linkChanges(substitute, metadata, plan, subtreeSource));
   }
 
   /** {@code linkFiles} receives the substitute and its metadata directory. */
   private boolean tryPublish(
-      Directory parent, String name, BiPredicate<Directory, Directory> linkFiles) {
-    return StagingArea.trySubstitute(
-        parent,
+      StagingArea area, String name, BiPredicate<Directory, Directory> linkFiles) {
+    return area.trySubstitute(
         name,
         workspace,
         substitute -> {
@@ -154,13 +158,20 @@ final class SubstituteRoot {
     }
   }
 
-  private boolean linkChanges(Directory substitute, Directory metadata, ReusePlan plan) {
+  private boolean linkChanges(Directory substitute, Directory metadata, ReusePlan plan, @Nullable IndexReader subtreeSource) {
     Directory root = workspace.getRoot();
     if (!matchesEveryAccess(
         root, plan.directories, metadata.readAccess()::equalsExceptPermissions)) {
       return false;
     }
-    FileLinks.linkFiles(root, substitute, plan.linked);
+    if (substitute.listNames().size() == 1) {
+      FileLinks.linkFiles(root, substitute, plan.linked);
+    } else {
+      try (EntrySpool missing = new EntrySpool(workspace, "missing")) {
+        SpareRoot.removeStaleFiles(substitute, workspace, plan.linked, missing);
+        FileLinks.linkFiles(root, substitute, missing);
+      }
+    }
     FileLinks.linkFiles(transaction.getStaging(), substitute, plan.incoming);
     if (!tryCopyPermissions(substitute, plan.directories)) {
       return false;
@@ -168,6 +179,7 @@ final class SubstituteRoot {
     DisplacedTree.recordEntries(
         metadata,
         writer -> {
+          writer.setSubtreeSource(subtreeSource);
           EntryCursor linked = new EntryCursor(plan.linked);
           for (IndexEntry entry : plan.incoming) {
             linked.advanceTo(entry.path(), writer::appendEntry);

@@ -2,6 +2,9 @@ package dev.piton.workspace.checkout;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.workspace.files.DirectoryAccess;
+import dev.piton.workspace.state.IndexReader;
+import java.util.Collections;
 import dev.piton.api.Deadline;
 import dev.piton.api.Repository;
 import dev.piton.api.RequestContext;
@@ -47,8 +50,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A checkout into an existing workspace, which writes only the files that differ. The smallest
  * subtree that holds every change is staged, with hard links to its unchanged files, and exchanged
- * by one rename. Where that is impossible, the changes are made in place, if possible behind a
- * substitute; see {@link RootExchange}. Not thread-safe.
+ * by one rename. Where that is impossible or the subtree is large, the changes are made in place, if
+ * possible behind a substitute; see {@link RootExchange} and {@link SpareRoot}. Not thread-safe.
  */
 final class WorkspaceReuse {
   /** Covers a file system whose times have a resolution of two seconds. */
@@ -61,18 +64,22 @@ final class WorkspaceReuse {
 
   private static final long MAX_LIST_BYTES = 3 << 20;
 
+  /** Linking fewer files takes too little time to keep a {@link SpareRoot} for them. */
+  private static final long MIN_SPARE_FILE_COUNT = 2000;
+
   private final Repository repository;
   private final CheckoutRequest request;
   private final Download download;
   private final Download.Progress progress;
   private final LockedWorkspace workspace;
-  private final long startNanos;
-  private final UntrackedFiles untracked;
-  private final Base base;
+  private final @Nullable WorkspaceState state;
   private final boolean keepsOwnDraft;
-  private final boolean isDamaged;
   private final ReusePlan plan;
-  private final long scanBytes;
+  private final @Nullable ReuseScope scope;
+  private final Base base;
+  private final long startNanos;
+  private UntrackedFiles untracked;
+  private long scanBytes;
 
   /**
    * Fills {@code plan}, and changes nothing. {@code state} is null if it is unusable, which only a
@@ -85,7 +92,6 @@ final class WorkspaceReuse {
       Download.Progress progress,
       LockedWorkspace workspace,
       @Nullable WorkspaceState state,
-      Iterator<IndexEntry> entries,
       ReusePlan plan) {
     this.plan = plan;
     this.repository = repository;
@@ -93,25 +99,53 @@ final class WorkspaceReuse {
     this.download = download;
     this.progress = progress;
     this.workspace = workspace;
-    isDamaged = state == null;
+    this.state = state;
     reserveCapacity();
     keepsOwnDraft = !request.discardsLocalData() && checkUnlandedWork(requireNonNull(state));
-    base = download.fetchFiles(plan.target, (_, _, _) -> {});
+    scope =
+        state == null
+            ? null
+            : ReuseScope.findScope(
+                repository, download, workspace, state, request.isInPlace() ? null : readDefaultAccess());
+    base = scope != null ? scope.getBase() : download.fetchFiles(plan.target, (_, _, _) -> {});
     startNanos = workspace.readClockNanos();
-    TreeListing listing = plan.compareFiles(entries, startNanos);
+    untracked = fillPlan();
+  }
+
+  /** Returns the access of a directory that a checkout has created, and nobody has changed. */
+  private DirectoryAccess readDefaultAccess() {
+    return workspace.getMetadata().readAccess();
+  }
+
+  /** With a scope, it may be repeated after that has grown. */
+  private UntrackedFiles fillPlan() {
+    TreeListing listing;
+    if (scope != null) {
+      plan.close();
+      scope.listFiles(repository, plan.target);
+      listing = plan.compareFiles(plan.target.getUncorrectedEntries().iterator(), startNanos);
+    } else {
+      try (IndexReader index = state == null ? null : workspace.reopenIndex(state)) {
+        listing =
+            plan.compareFiles(
+                index == null ? Collections.emptyIterator() : index.iterateEntries(), startNanos);
+      }
+    }
     scanBytes = listing.getPeakBytes();
+    UntrackedFiles files;
     try (IgnoreRules rules = request.keepsIgnored() ? openTargetRules(base, plan) : null) {
-      untracked = new UntrackedFiles(workspace, listing, rules, plan.incoming);
+      files = new UntrackedFiles(workspace, listing, rules, plan.incoming);
     }
     if (!request.discardsLocalData()) {
       List<String> paths = new ArrayList<>(plan.editedPaths);
-      paths.addAll(untracked.findData());
-      paths.addAll(untracked.findIncludedFiles(requireNonNull(state)));
+      paths.addAll(files.findData());
+      paths.addAll(files.findIncludedFiles(requireNonNull(state)));
       if (workspace.hasSavedFiles()) {
         paths.add(Layout.METADATA + "/" + Layout.SAVED);
       }
       checkNoLocalData(paths.stream().distinct().toList());
     }
+    return files;
   }
 
   /** On a host, waits for the memory of the lists before any work that a shortage would repeat. */
@@ -181,22 +215,9 @@ final class WorkspaceReuse {
   /** The workspace is the child {@code name} of {@code parent}. */
   Base replaceFiles(Directory parent, String name) {
     StagingArea.removeStaleAreas(parent);
-    RepositoryPath subtree = plan.findChangedSubtree();
-    if (subtree == null || !tryExchange(parent, name, subtree)) {
-      try (Transaction transaction = new Transaction(workspace)) {
-        EntrySpool.forEachBatch(
-            plan.incoming,
-            batch -> transaction.prepareParents(batch.stream().map(IndexEntry::path)));
-        stageFiles(transaction.getStaging(), List.of());
-        transaction.recordIntent(false, writer -> plan.outgoing.forEach(writer::appendEntry));
-        // A build may write among the kept files at any time, and a substitute would displace that.
-        if (!untracked.hasKeptFileWithin(RepositoryPath.ROOT)
-            && subtree != null
-            && new SubstituteRoot(workspace, transaction).tryPublishChanges(parent, name, plan)) {
-          finishExchange(workspace, plan.linked);
-        } else {
-          transaction.applyIntent();
-        }
+    try (StagingArea spare = openSpare(parent, name)) {
+      if (spare != null || request.isInPlace() || !tryExchange(parent, name)) {
+        changeInPlace(parent, name, spare);
       }
     }
     if (!request.discardsLocalData()) {
@@ -206,8 +227,93 @@ final class WorkspaceReuse {
     return base;
   }
 
+  /** Returns a substitute that is worth keeping, for which the plan is then complete, or null. */
+  private @Nullable StagingArea openSpare(Directory parent, String name) {
+    RepositoryPath subtree = plan.findChangedSubtree();
+    if (scope == null
+        || subtree == null
+        || !canSubstitute()
+        || plan.countKeptFiles(canExchange(subtree) ? subtree : RepositoryPath.ROOT) < MIN_SPARE_FILE_COUNT
+        || !SubstituteRoot.matchesEveryAccess(workspace.getRoot(), plan.directories, readDefaultAccess()::equals)) {
+      return null;
+    }
+    StagingArea spare = StagingArea.tryOpenSubstitute(parent, name, workspace, true);
+    if (spare != null) {
+      try {
+        if (spare.getDirectory().listNames().isEmpty()) {
+          scope.expandSubtree(RepositoryPath.ROOT);
+        } else {
+          scope.expandDifferences(spare.getDirectory(), readDefaultAccess());
+        }
+        untracked = fillPlan();
+        if (!plan.editedPaths.isEmpty()) {
+          // Only its status identifies an edit, and removing its link in the spare changes that.
+          try (EntrySpool missing = new EntrySpool(workspace, "missing")) {
+            SpareRoot.removeStaleFiles(spare.getDirectory(), workspace, plan.linked, missing);
+          }
+          untracked = fillPlan();
+        }
+      } catch (RuntimeException | Error e) {
+        spare.close();
+        throw e;
+      }
+    }
+    return spare;
+  }
+
+  private void changeInPlace(Directory parent, String name, @Nullable StagingArea spare) {
+    boolean needsSubstitute = plan.findChangedSubtree() != null && canSubstitute();
+    if (needsSubstitute && spare == null) {
+      expandPlan(RepositoryPath.ROOT);
+    }
+    try (Transaction transaction = new Transaction(workspace)) {
+      EntrySpool.forEachBatch(
+          plan.incoming, batch -> transaction.prepareParents(batch.stream().map(IndexEntry::path)));
+      stageFiles(transaction.getStaging(), List.of());
+      transaction.recordIntent(false, writer -> plan.outgoing.forEach(writer::appendEntry));
+      boolean isSubstituted = false;
+      if (needsSubstitute && canSubstitute()) {
+        try (StagingArea fresh =
+                spare != null ? null : StagingArea.tryOpenSubstitute(parent, name, workspace, false);
+            IndexReader subtreeSource = scope == null ? null : scope.openIndex()) {
+          StagingArea area = spare != null ? spare : fresh;
+          isSubstituted =
+              area != null
+                  && new SubstituteRoot(workspace, transaction)
+                      .tryPublishChanges(area, name, plan, subtreeSource);
+        }
+      }
+      if (isSubstituted) {
+        finishExchange(workspace, plan.linked);
+      } else {
+        transaction.applyIntent();
+      }
+    }
+  }
+
+  /** Returns whether the plan changed, because it did not list every file within {@code subtree}. */
+  private boolean expandPlan(RepositoryPath subtree) {
+    if (scope == null || plan.listsEveryFileWithin(subtree)) {
+      return false;
+    }
+    scope.expandSubtree(subtree);
+    untracked = fillPlan();
+    return true;
+  }
+
+  /** A build may write among the kept files at any time, and a substitute would displace that. */
+  private boolean canSubstitute() {
+    return !request.isInPlace()
+        && !untracked.hasKeptFileWithin(RepositoryPath.ROOT)
+        && !plan.hasMountPointWithin(RepositoryPath.ROOT)
+        && !workspace.getRoot().getStatus().isMountRoot();
+  }
+
   private boolean canExchange(RepositoryPath subtree) {
-    return !untracked.hasKeptFileWithin(subtree) && !plan.hasMountPointWithin(subtree);
+    return !workspace.holdsWorkingDirectory(subtree.toString())
+        && !untracked.hasKeptFileWithin(subtree)
+        && !plan.hasMountPointWithin(subtree)
+        && !(subtree.isRoot() && workspace.getRoot().getStatus().isMountRoot());
   }
 
   /** An exchange recreates each directory with the access that {@code newDirectory} just got. */
@@ -218,9 +324,12 @@ final class WorkspaceReuse {
         newDirectory.readAccess()::equals);
   }
 
-  private boolean tryExchange(Directory parent, String name, RepositoryPath subtree) {
-    if (workspace.holdsWorkingDirectory(subtree.toString()) || !canExchange(subtree)) {
+  private boolean tryExchange(Directory parent, String name) {
+    RepositoryPath subtree = plan.findChangedSubtree();
+    if (subtree == null || !canExchange(subtree)) {
       return false;
+    } else if (expandPlan(subtree)) {
+      return tryExchange(parent, name);
     }
     Iterable<IndexEntry> linked = ReusePlan.selectWithin(plan.linked, subtree);
     Iterable<IndexEntry> displaced = ReusePlan.selectWithin(plan.present, subtree);
@@ -268,8 +377,9 @@ final class WorkspaceReuse {
     if (plan.incoming.getCount() > 0) {
       waitForClockTick();
     }
-    try (StagingSink sink = new StagingSink(staging, repository::decodeContent)) {
-      sink.keepEntries(plan.kept);
+    try (StagingSink sink = new StagingSink(staging, repository::decodeContent);
+        IndexReader subtreeSource = scope == null ? null : scope.openIndex()) {
+      sink.keepEntries(plan.kept, subtreeSource);
       fetchIncoming(sink);
       if (keepsOwnDraft) {
         sink.writeState(WorkspaceState.of(base, download.getPaths(), sink.getGeneration()));
@@ -296,7 +406,7 @@ final class WorkspaceReuse {
     } else {
       untracked.removeEmptyDirectories();
     }
-    if (isDamaged) {
+    if (state == null) {
       Transaction.discardInterrupted(workspace);
     }
   }

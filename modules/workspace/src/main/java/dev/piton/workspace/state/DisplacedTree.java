@@ -1,5 +1,6 @@
 package dev.piton.workspace.state;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import dev.piton.model.CorruptDataException;
 import dev.piton.model.FileMode;
 import dev.piton.model.RepositoryPath;
@@ -36,6 +37,29 @@ public final class DisplacedTree {
     try (IndexWriter writer = Transaction.createOutgoing(metadata)) {
       entries.accept(writer);
       writer.finishIndex();
+    }
+  }
+
+  /** Returns whether {@code root} holds exactly what its own metadata lists. */
+  public static boolean isAsRecorded(Directory root, ExecutableBit executableBit) {
+    try (var _ = MemoryCharge.openScope();
+        Directory metadata = root.openDirectory(Layout.METADATA);
+        IndexReader compared = Transaction.openOutgoing(metadata);
+        IndexReader listed = Transaction.openOutgoing(metadata)) {
+      DirtyDirectories dirty =
+          DirtyDirectories.createEmpty(metadata.getChildStatus(Transaction.OUTGOING).sizeBytes());
+      dirty.compareTree(root, compared, null);
+      AtomicBoolean isUnchanged = new AtomicBoolean(true);
+      TreeListing listing =
+          TreeListing.scanFiles(
+              root,
+              executableBit,
+              listed.iterateEntries(dirty::mayDifferWithin),
+              file -> isUnchanged.compareAndSet(true, file.isUnchanged()),
+              (_, _) -> {});
+      return isUnchanged.get()
+          && listing.getUntrackedFiles().stream()
+              .allMatch(file -> file.getPathText().equals(Layout.METADATA));
     }
   }
 

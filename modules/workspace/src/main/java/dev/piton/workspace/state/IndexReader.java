@@ -157,18 +157,22 @@ public final class IndexReader implements AutoCloseable {
   /** Passes the remaining entries to {@code writer}, with {@code differences} applied in order. */
   public void copyEntries(List<TreeDiff.Difference> differences, IndexWriter writer) {
     for (TreeDiff.Difference difference : differences) {
-      byte[] path = difference.path().toBytes();
-      for (int order; peekRecord() != null && (order = record.comparePath(path)) <= 0; skipRecord()) {
-        if (order < 0) {
-          writer.appendRecord(record, record.getFingerprint());
-        }
-      }
+      var _ = copyEntriesBefore(difference.path(), writer);
       if (difference.newValue() != null) {
         writer.appendEntry(
             new IndexEntry(difference.path(), FileVersion.of(difference.newValue())));
       }
     }
     copyEntries(new long[0], writer);
+  }
+
+  /** Passes the entries before {@code path} to {@code writer}, and consumes and returns that at it. */
+  public @Nullable IndexEntry copyEntriesBefore(RepositoryPath path, IndexWriter writer) {
+    byte[] bytes = path.toBytes();
+    for (; peekRecord() != null && record.comparePath(bytes) < 0; skipRecord()) {
+      writer.appendRecord(record, record.getFingerprint());
+    }
+    return peekRecord() != null && record.comparePath(bytes) == 0 ? readEntry() : null;
   }
 
   /** Passes the remaining entries to {@code writer}, with the {@code fingerprints} that are set. */

@@ -33,7 +33,7 @@ public final class IndexWriter implements AutoCloseable {
   }
 
   /** Lets {@link #appendEntry} take a subtree, whose entries it copies from {@code source}. */
-  public void setSubtreeSource(IndexReader source) {
+  public void setSubtreeSource(@Nullable IndexReader source) {
     subtreeSource = source;
   }
 

@@ -88,7 +88,7 @@ public final class TreeListing {
 
   /**
    * Compares the disk below {@code root} with {@code entries}, which are in order. A file is not
-   * read if it has its entry's fingerprint.
+   * read if it has its entry's fingerprint, and a {@link FileVersion#ofSubtree} is not entered.
    *
    * @param fileListener receives one element for each entry, in order
    * @param directoryListener receives, in order, the submodules and the directories above an entry
@@ -179,7 +179,7 @@ public final class TreeListing {
         entryBytes += MemoryCharge.estimateFileBytes(path);
       }
       lastParent = parent;
-      if (entry.version().mode() == FileMode.SUBMODULE) {
+      if (entry.version().mode() == FileMode.SUBMODULE && !entry.version().isSubtree()) {
         listedPaths.add(entry.path());
       }
       MemoryCharge.addBytes(entryBytes);
@@ -201,7 +201,9 @@ public final class TreeListing {
       enterDirectory(ancestor.resolve(path.getComponentBelow(ancestor)), listings, directories);
     }
     file.existingParent = levels.getLast().existingPath();
-    if (file.entry.version().mode() == FileMode.SUBMODULE) {
+    if (file.entry.version().isSubtree()) {
+      file.status = matchChild(path.getName(), true);
+    } else if (file.entry.version().mode() == FileMode.SUBMODULE) {
       enterDirectory(path, listings, directories);
       file.status = directories.get(path);
     } else {
