@@ -25,7 +25,10 @@ copied workspace, a file with a preserved modification time is therefore never t
 checkout and then updates passed for a copy. An old file now needs equal change and modification times, or preserved times, which no checkout writes.
 
 **Masks are not `unresolved`.** An agent passes `--resolved` after every rebase, so that flag never confirms a mask, and confirms a move only after a command has named it.
-A tmpfs over a directory is not recognized by being empty, since an `update` writes into it; every deletion below a mount point stops.
+A tmpfs over a directory is not recognized by being empty, since an `update` writes into it; every change of a tracked file below a mount point stops.
+
+**An independent check (a model) found** that an update erased the evidence: it created the old directory again and moved the state's time. So the possible moves are
+now recorded before each new base, which costs `update` a scan. It also landed a volume with the same file names, and a move into a directory without permissions.
 
 **Known limits.** A file that is renamed, moved to an ignored path, and then given a new inode by an editor is taken for a build's output, as is `cp f build/ && rm f`.
 A build output that was rewritten in place since an earlier commit causes a needless question.

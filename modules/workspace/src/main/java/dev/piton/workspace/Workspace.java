@@ -330,6 +330,10 @@ public final class Workspace implements AutoCloseable {
   /** Returns the status at or below {@code paths}. A rename needs both of its paths there. */
   public WorkspaceStatus getStatusOf(List<RepositoryPath> paths) {
     ScanResult wholeScan = refreshMarks(_ -> false);
+    // A commit of everything settles each possible move.
+    if (!paths.contains(RepositoryPath.ROOT)) {
+      recordPossibleMoves(() -> wholeScan);
+    }
     try (LocalFiles files = openLocalFiles();
         MissingFiles missingFiles = new MissingFiles(locked, state, repository)) {
       Map<RepositoryPath, MaskedPaths.Mask> masks =
@@ -391,6 +395,19 @@ public final class Workspace implements AutoCloseable {
       PathMarks.CONFIRMED.readPaths(locked).forEach(conversions::remove);
       return conversions;
     }
+  }
+
+  /** Precedes a new base. An update must not fail for what would stop only a commit. */
+  private void recordPossibleMoves(Supplier<ScanResult> scanner) {
+    try {
+      MissingFiles.recordMoves(locked, state, repository, scanner.get());
+    } catch (PitonException | SystemCallException | WorkspaceException _) {
+      // A commit still applies the evidence that remains.
+    }
+  }
+
+  private ScanResult scanAllChanges() {
+    return WorkspaceScanner.scanChanges(locked, state, repository);
   }
 
   /** Records that the user has been shown why {@code paths} stop a commit. */
@@ -505,6 +522,9 @@ public final class Workspace implements AutoCloseable {
     }
     List<RepositoryPath> exposedPaths = PathMarks.EXPOSED.readPaths(locked);
     if (!scan.changes().isEmpty()) {
+      if (!selection.isSelected()) {
+        recordPossibleMoves(this::scanAllChanges);
+      }
       Discarder.discardChanges(locked, state, repository, selection, scan.changes());
       state = recoverState(locked);
     }
@@ -520,6 +540,9 @@ public final class Workspace implements AutoCloseable {
   /** Moves to another base; see {@link Updater}. */
   public UpdateResult update(UpdateRequest request) {
     checkNoPendingLand();
+    if (!request.isDryRun()) {
+      recordPossibleMoves(this::scanAllChanges);
+    }
     return moveBase(request, UnaryOperator.identity());
   }
 

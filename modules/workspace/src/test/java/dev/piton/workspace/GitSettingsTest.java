@@ -157,6 +157,15 @@ class GitSettingsTest extends WorkspaceFixture {
   }
 
   @Test
+  void attributesIgnoreCaseIfGitDoes() throws IOException {
+    checkOut(Map.of(".gitattributes", "file:Dir/SECRET filter=crypt"));
+    TestFiles.writeFile(getHome(), ".gitconfig", "[core]\nignoreCase = true");
+    writeFile("DIR/secret", "plain");
+
+    assertThatThrownBy(() -> land(createCommit("m"))).hasMessageContaining("filter=crypt");
+  }
+
+  @Test
   void storedBytesNeedNoConversion() throws IOException {
     checkOut(
         Map.of(

@@ -203,6 +203,20 @@ class MissingFilesTest extends WorkspaceFixture {
   }
 
   @Test
+  void possibleMoveOutlastsAnUpdateThatCreatesItsDirectoryAgain() throws IOException {
+    checkOut(TOOLS);
+    waitForClockTick();
+    writeFile("app/build/run", LINES);
+    deleteFile("app/tools");
+    waitForClockTick(getRoot().resolve("app/build/run"));
+    repository.landFiles(FileEdit.writeText("app/tools/new", "1"));
+
+    update(true);
+
+    assertThat(listUnresolved()).contains("app/tools/run");
+  }
+
+  @Test
   void ignoredLinkThatReplacesADirectoryStopsALand() throws IOException {
     checkOut(Map.of(".gitignore", "file:vendor", "vendor/a", "file:1"));
     Files.move(getRoot().resolve("vendor"), parent.resolve("vendor"));

@@ -27,8 +27,13 @@ class MaskedWorkspaceTest {
         }
         mount --bind /dev/null app/secrets/key; check_refusal; umount app/secrets/key
         mount --bind ../empty app/secrets/key; check_refusal; umount app/secrets/key
+        mkdir app/ignored; echo ignored >.gitignore
+        mv app/secrets/key app/ignored; chmod 0 app/ignored
+        if "$piton" land -m m; then exit 1; fi
+        chmod 755 app/ignored; mv app/ignored/key app/secrets; rm -r app/ignored .gitignore
         chmod 0 app/secrets; check_refusal; chmod 755 app/secrets
         mount -t tmpfs tmpfs app/secrets; check_refusal
+        echo volume >app/secrets/key; check_refusal; rm app/secrets/key
         "$piton" status | grep 'masked.*app/secrets/key'
         "$piton" land -m m app/main
         test "$("$piton" cat app/secrets/key)" = 1

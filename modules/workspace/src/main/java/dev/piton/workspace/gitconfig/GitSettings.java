@@ -72,6 +72,18 @@ public final class GitSettings {
     return isTrue(findValue("core.ignorecase"));
   }
 
+  /** Returns {@code bytes}, with their ASCII letters in lower case under {@code core.ignoreCase}. */
+  public byte[] foldCase(byte[] bytes) {
+    byte[] folded = bytes.clone();
+    boolean ignoresCase = ignoresCase();
+    for (int index = 0; ignoresCase && index < folded.length; index++) {
+      if (folded[index] >= 'A' && folded[index] <= 'Z') {
+        folded[index] = (byte) Character.toLowerCase(folded[index]);
+      }
+    }
+    return folded;
+  }
+
   private byte[] readUserFile(String key, String defaultName) {
     return findValue(key)
         .map(value -> root.resolve(expandHome(value)))

@@ -1,6 +1,7 @@
 package dev.piton.workspace.scan;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Blobs;
@@ -190,14 +191,16 @@ public final class GitConversions implements AutoCloseable {
 
   private Map<String, String> findAttributes(RepositoryPath path) {
     Map<String, String> states = new HashMap<>();
-    overridingFile.fillStates(RepositoryPath.ROOT, path, macros, states);
+    RepositoryPath matched =
+        settings.ignoresCase() ? RepositoryPath.of(new String(settings.foldCase(path.toBytes()), UTF_8)) : path;
+    overridingFile.fillStates(RepositoryPath.ROOT, matched, macros, states);
     for (RepositoryPath directory = path; !directory.isRoot(); ) {
       directory = directory.getParent();
       for (AttributesFile file : filesByDirectory.getOrDefault(directory, List.of())) {
-        file.fillStates(directory, path, macros, states);
+        file.fillStates(directory, matched, macros, states);
       }
     }
-    defaultFiles.forEach(file -> file.fillStates(RepositoryPath.ROOT, path, macros, states));
+    defaultFiles.forEach(file -> file.fillStates(RepositoryPath.ROOT, matched, macros, states));
     return states;
   }
 
@@ -228,17 +231,21 @@ public final class GitConversions implements AutoCloseable {
                 .filter(path -> !selection.contains(path) || missingFiles.contains(path))
                 .toList());
     List<byte[]> macroFiles = new ArrayList<>(settings.readDefaultAttributes());
-    macroFiles.forEach(content -> defaultFiles.addFirst(new AttributesFile(content)));
+    macroFiles.forEach(content -> defaultFiles.addFirst(parseFile(content)));
     for (RepositoryPath path : filePaths) {
       List<byte[]> contents = readContents(path, baseFiles.get(path));
-      filesByDirectory.put(path.getParent(), contents.stream().map(AttributesFile::new).toList());
+      filesByDirectory.put(path.getParent(), contents.stream().map(this::parseFile).toList());
       if (path.getParent().isRoot()) {
         macroFiles.addAll(contents.reversed());
       }
     }
     macroFiles.add(settings.readOverridingAttributes());
-    overridingFile = new AttributesFile(macroFiles.getLast());
-    macros = AttributesFile.combineMacros(macroFiles.stream().map(AttributesFile::new).toList());
+    overridingFile = parseFile(macroFiles.getLast());
+    macros = AttributesFile.combineMacros(macroFiles.stream().map(this::parseFile).toList());
+  }
+
+  private AttributesFile parseFile(byte[] content) {
+    return new AttributesFile(settings.foldCase(content));
   }
 
   /** The base's file comes first, since a local one that is not checked out cannot land. */

@@ -72,7 +72,6 @@ public final class IgnoreRules implements AutoCloseable {
   /** The user's own rules, the strongest first. */
   private List<IgnoreFile> userFiles = List.of();
 
-  private boolean ignoresCase;
 
   public IgnoreRules(
       LockedWorkspace workspace, WorkspaceState state, Supplier<Repository> repository) {
@@ -126,7 +125,6 @@ public final class IgnoreRules implements AutoCloseable {
     }
     if (levels.isEmpty()) {
       if (settings != null) {
-        ignoresCase = settings.ignoresCase();
         userFiles = settings.readIgnoreFiles().reversed().stream().map(this::parseRules).toList();
       }
       enterDirectory(RepositoryPath.ROOT, false);
@@ -166,14 +164,8 @@ public final class IgnoreRules implements AutoCloseable {
     return new String(foldCase(FileNames.encodeName(name)), ISO_8859_1);
   }
 
-  /** Git's {@code core.ignoreCase} affects only ASCII letters. */
   private byte[] foldCase(byte[] bytes) {
-    for (int index = 0; ignoresCase && index < bytes.length; index++) {
-      if (bytes[index] >= 'A' && bytes[index] <= 'Z') {
-        bytes[index] = (byte) Character.toLowerCase(bytes[index]);
-      }
-    }
-    return bytes;
+    return settings == null ? bytes : settings.foldCase(bytes);
   }
 
   private void enterDirectory(RepositoryPath directoryPath, boolean isIgnored) {
@@ -231,7 +223,7 @@ public final class IgnoreRules implements AutoCloseable {
   private IgnoreFile parseRules(byte[] content) {
     // A rule of two bytes becomes several objects.
     MemoryCharge.addBytes(RULE_SIZE_FACTOR * content.length);
-    return new IgnoreFile(foldCase(content.clone()));
+    return new IgnoreFile(foldCase(content));
   }
 
   /** Has a value for each of {@link #listInheritedPaths}, even if the changeset lacks the file. */

@@ -31,8 +31,7 @@ public final class MaskedPaths {
   }
 
   /**
-   * Returns the mask of each of {@code changes} that is a modified mount point, or is missing at or
-   * below a special file or a mount point.
+   * Returns the mask of each tracked file of {@code changes} at or below a special file or a mount point.
    */
   public static NavigableMap<RepositoryPath, Mask> findMasks(
       LocalFiles files, List<LocalChange> changes) {
@@ -43,7 +42,7 @@ public final class MaskedPaths {
       if (change.base() != null) {
         finder
             .findMaskAt(path)
-            .or(() -> change.mode() == null ? finder.findMaskAbove(path) : Optional.empty())
+            .or(() -> finder.findMaskAbove(path))
             .ifPresent(mask -> masks.put(path, mask));
       }
     }

@@ -2,6 +2,7 @@ package dev.piton.workspace.scan;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.workspace.state.PathMarks;
 import dev.piton.api.Blobs;
 import dev.piton.api.Repository;
 import dev.piton.model.BlobId;
@@ -115,11 +116,46 @@ public final class MissingFiles implements AutoCloseable {
       return targets;
     }
     collectMissingFiles(selected, renameSources);
+    Set<RepositoryPath> selectedPaths = new HashSet<>();
+    selected.forEach(change -> selectedPaths.add(change.path()));
+    readRecordedMoves(workspace)
+        .forEach((from, to) -> {
+          Missing missing = missingFiles.get(from);
+          if (missing != null && !missing.isRenamed() && files.hasPath(to) && !selectedPaths.contains(to)) {
+            targets.put(from, to);
+          }
+        });
     if (!missingFiles.isEmpty()) {
       entries.forEach((reason, paths) ->
           SkippedFile.visitFiles(workspace.getRoot(), paths, reason, this::matchFile));
     }
     return targets;
+  }
+
+  /**
+   * Records the possible moves among all of {@code scan}. It precedes a write of the state, after
+   * which the files' times no longer show them.
+   */
+  public static void recordMoves(
+      LockedWorkspace workspace, WorkspaceState state, Supplier<Repository> repository, ScanResult scan) {
+    List<RepositoryPath> pairs = new ArrayList<>();
+    try (MissingFiles finder = new MissingFiles(workspace, state, repository)) {
+      finder
+          .findMoves(scan, scan.changes(), LocalRenames.detectRenames(scan.changes(), finder.files, repository))
+          .forEach((from, to) -> pairs.addAll(List.of(from, to)));
+    }
+    if (!pairs.equals(PathMarks.POSSIBLE_MOVES.readPaths(workspace))) {
+      PathMarks.POSSIBLE_MOVES.writePaths(workspace, pairs);
+    }
+  }
+
+  private static Map<RepositoryPath, RepositoryPath> readRecordedMoves(LockedWorkspace workspace) {
+    List<RepositoryPath> pairs = PathMarks.POSSIBLE_MOVES.readPaths(workspace);
+    Map<RepositoryPath, RepositoryPath> moves = new HashMap<>();
+    for (int index = 0; index + 1 < pairs.size(); index += 2) {
+      moves.put(pairs.get(index), pairs.get(index + 1));
+    }
+    return moves;
   }
 
   private void collectMissingFiles(
@@ -215,11 +251,12 @@ public final class MissingFiles implements AutoCloseable {
     return isOnOverlay;
   }
 
-  /** One that was created after the base is a build's, such as a container's output. */
+  /** Another user's directory that was created after the base is a build's, such as a container's. */
   private void matchUnreadableDirectory(SkippedFile directory) {
-    if (SkippedFile.isReused(directory.status(), baseNanos)) {
+    boolean isOwned = directory.status().ownerId() == workspace.getRoot().getEffectiveUserId();
+    if (isOwned || SkippedFile.isReused(directory.status(), baseNanos)) {
       missingFiles.values().stream()
-          .filter(missing -> missing.removedDirectory() != null)
+          .filter(missing -> isOwned ? !missing.isRenamed() : missing.removedDirectory() != null)
           .forEach(missing -> targets.putIfAbsent(missing.path(), directory.path()));
     }
   }

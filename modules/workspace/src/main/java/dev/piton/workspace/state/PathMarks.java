@@ -35,7 +35,10 @@ public enum PathMarks {
   REPORTED("reported"),
 
   /** The masked or converted files that the user has added as they are, until committed. */
-  CONFIRMED("confirmed");
+  CONFIRMED("confirmed"),
+
+  /** Each missing file that may have moved, followed by the path to which it may have. */
+  POSSIBLE_MOVES("possible-moves");
 
   private final String fileName;
 

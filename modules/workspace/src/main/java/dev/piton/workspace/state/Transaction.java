@@ -104,8 +104,20 @@ public final class Transaction implements AutoCloseable {
     enterPhase(REMOVING, isDurable);
   }
 
+  /** An interrupt, which may end the hashing of an outgoing file, takes effect afterwards. */
   public void applyIntent() {
-    finishPhases(workspace, false);
+    try {
+      finishPhases(workspace, false);
+    } catch (RuntimeException e) {
+      if (!Thread.interrupted()) {
+        throw e;
+      }
+      try {
+        finishPhases(workspace, false);
+      } finally {
+        Thread.currentThread().interrupt();
+      }
+    }
   }
 
   /**
