@@ -123,6 +123,8 @@ static int serve_operations(void) {
     } else {
       finish_batches();
       result = handle_operation(operation, &output_size);
+      /* Closing before the end of the response would make the host log the job as aborted. */
+      if (operation->header.code == EXIT) receive_body(&(char){0}, 1);
       free(operation);
     }
   }

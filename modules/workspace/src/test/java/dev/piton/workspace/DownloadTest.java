@@ -188,7 +188,13 @@ class DownloadTest {
       repository.forceSpeculationAt(stale);
 
       Checkout.checkOut(
-          repository, new CheckoutRequest(target, round == 0 ? List.of() : WorkspaceFixture.toPaths("", "a"), Revision.main(), false, parent));
+          repository,
+          new CheckoutRequest(
+              target,
+              round == 0 ? List.of() : WorkspaceFixture.toPaths("", "a"),
+              Revision.main(),
+              false,
+              parent));
 
       assertThat(TestFiles.readFiles(target)).isEqualTo(files);
       try (Workspace workspace =

@@ -102,14 +102,16 @@ class LargeReuseTest extends WorkspaceFixture {
       }
       isSubstituted = false;
     }
-    assertThat(Files.getAttribute(getRoot().resolve("t0/m0/d0/f105"), "unix:ino")).isEqualTo(keptInode);
+    assertThat(Files.getAttribute(getRoot().resolve("t0/m0/d0/f105"), "unix:ino"))
+        .isEqualTo(keptInode);
     assertThat(getRoot().resolve(".piton/saved")).doesNotExist();
   }
 
   private boolean isSubstituted;
 
   private void checkVisibleFiles(Call call) {
-    isSubstituted |= call == Call.RENAMEAT2 && Files.exists(getRoot().resolve(".piton/former-root"));
+    isSubstituted |=
+        call == Call.RENAMEAT2 && Files.exists(getRoot().resolve(".piton/former-root"));
   }
 
   private static void damageFiles(Path root, Random random) throws IOException {
@@ -163,7 +165,8 @@ class LargeReuseTest extends WorkspaceFixture {
         false,
         observeCalls(call -> {
           try {
-            if (call == Call.RENAMEAT2 && !Files.getAttribute(getRoot(), "unix:ino").equals(rootInode)) {
+            if (call == Call.RENAMEAT2
+                && !Files.getAttribute(getRoot(), "unix:ino").equals(rootInode)) {
               writeFile("t2/m6/d4/late", "the only copy");
             }
           } catch (IOException e) {
@@ -179,23 +182,27 @@ class LargeReuseTest extends WorkspaceFixture {
   @EnumSource
   void faultAtAnyRenameLeavesOneChangeset(Failpoint.Fault fault) throws IOException {
     boolean wasReached = true;
-    for (int callIndex = 0; wasReached; callIndex += 2) {
+    for (int callIndex = 0; wasReached; callIndex++) {
       landScatteredEdits("old" + callIndex);
       checkOutMain(false, SystemCalls.getNative());
       Map<String, String> oldFiles = Map.copyOf(files);
       assertThat(readFiles().equals(oldFiles)).isTrue();
       landScatteredEdits("new" + callIndex);
       Failpoint failpoint = new Failpoint(fault, 0);
-      AtomicInteger remainingCount = new AtomicInteger(callIndex + fault.ordinal() % 2);
+      AtomicInteger remainingCount = new AtomicInteger(callIndex);
       SystemCalls calls =
           (call, first, second, third, fourth, fifth) ->
-              (remainingCount.addAndGet(call == Call.RENAMEAT2 ? -1 : 0) < 0 ? failpoint : SystemCalls.getNative())
+              (remainingCount.addAndGet(call == Call.RENAMEAT2 ? -1 : 0) < 0
+                      ? failpoint
+                      : SystemCalls.getNative())
                   .invoke(call, first, second, third, fourth, fifth);
 
       wasReached = failpoint.runCommand(() -> checkOutMain(false, calls));
 
       Map<String, String> actual = readFiles();
-      assertThat(actual.equals(oldFiles) || actual.equals(files)).as("rename=%d file_count=%d first=%s", callIndex, actual.size(), actual.get(getPath(0))).isTrue();
+      assertThat(actual.equals(oldFiles) || actual.equals(files))
+          .as("rename=%d file_count=%d first=%s", callIndex, actual.size(), actual.get(getPath(0)))
+          .isTrue();
     }
   }
 }

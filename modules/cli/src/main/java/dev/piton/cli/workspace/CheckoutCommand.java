@@ -54,7 +54,8 @@ public final class CheckoutCommand implements JobCommand {
 
   @Option(
       names = "--in-place",
-      description = "Change a workspace file by file. It is faster, and a kill can leave files missing until the next command.")
+      description =
+          "Change a workspace file by file. It is faster, and a kill can leave files missing until the next command.")
   private boolean isInPlace;
 
   @Mixin private RevisionOption revision;

@@ -12,7 +12,6 @@ import dev.piton.workspace.files.MemoryCharge;
 import dev.piton.workspace.files.SystemCalls;
 import dev.piton.workspace.state.Base;
 import dev.piton.workspace.state.DisplacedTree;
-import dev.piton.workspace.state.IndexReader;
 import dev.piton.workspace.state.Layout;
 import dev.piton.workspace.state.LockedWorkspace;
 import dev.piton.workspace.state.RootExchange;
@@ -22,7 +21,6 @@ import dev.piton.workspace.state.WorkspaceState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.Collections;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -140,8 +138,7 @@ public final class Checkout {
     throw new WorkspaceException(path + " is repeatedly created and removed by another process");
   }
 
-  private Base replaceExisting(
-      Directory parent, String name, LockedWorkspace workspace) {
+  private Base replaceExisting(Directory parent, String name, LockedWorkspace workspace) {
     boolean isWorkspace = workspace.isWorkspace();
     if (isWorkspace && workspace.isMount()) {
       throw new WorkspaceException(
@@ -184,10 +181,7 @@ public final class Checkout {
 
   /** Fills a directory that has no usable state. It must be empty, or a workspace to clean. */
   private Base replaceWhole(
-      Directory parent,
-      String name,
-      LockedWorkspace workspace,
-      boolean isWorkspace) {
+      Directory parent, String name, LockedWorkspace workspace, boolean isWorkspace) {
     boolean discardsAll = request.discardsLocalData() && isWorkspace;
     Consumer<Directory> stageChecked =
         staging -> {
@@ -213,7 +207,8 @@ public final class Checkout {
           workspace.checkRemovals();
         } else {
           transaction.recordIntent(false, _ -> {});
-          if (request.isInPlace() || !new SubstituteRoot(workspace, transaction).tryPublishAll(parent, name)) {
+          if (request.isInPlace()
+              || !new SubstituteRoot(workspace, transaction).tryPublishAll(parent, name)) {
             transaction.applyIntent();
           }
         }

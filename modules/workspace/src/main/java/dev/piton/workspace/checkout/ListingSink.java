@@ -1,10 +1,10 @@
 package dev.piton.workspace.checkout;
 
-import dev.piton.model.GitCommitId;
-import dev.piton.model.Limits;
-import dev.piton.model.FileMode;
 import dev.piton.api.Repository;
 import dev.piton.model.BlobRef;
+import dev.piton.model.FileMode;
+import dev.piton.model.GitCommitId;
+import dev.piton.model.Limits;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
 import dev.piton.model.TreeDiff;
@@ -28,7 +28,8 @@ import java.util.stream.StreamSupport;
 /** Lists the files of a checkout without their content. Not thread-safe. */
 final class ListingSink implements FileSink, AutoCloseable {
   /** A submodule is an empty directory, whatever its commit. */
-  private static final TreeValue ANY_SUBMODULE = new TreeValue.Submodule(new GitCommitId("0".repeat(40)));
+  private static final TreeValue ANY_SUBMODULE =
+      new TreeValue.Submodule(new GitCommitId("0".repeat(40)));
 
   private final Repository repository;
   private final EntrySpool entries;

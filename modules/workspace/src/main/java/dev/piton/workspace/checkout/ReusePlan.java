@@ -1,6 +1,5 @@
 package dev.piton.workspace.checkout;
 
-import dev.piton.workspace.state.WorkspaceException;
 import dev.piton.api.Repository;
 import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.files.FileStatus;
@@ -11,6 +10,7 @@ import dev.piton.workspace.state.FileVersion;
 import dev.piton.workspace.state.IndexEntry;
 import dev.piton.workspace.state.LockedWorkspace;
 import dev.piton.workspace.state.TreeListing;
+import dev.piton.workspace.state.WorkspaceException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -18,7 +18,10 @@ import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
-/** The tracked files that a checkout keeps, removes and adds. Every list is in path order. A kept directory may be one {@link FileVersion#ofSubtree}. */
+/**
+ * The tracked files that a checkout keeps, removes and adds. Every list is in path order. A kept
+ * directory may be one {@link FileVersion#ofSubtree}.
+ */
 final class ReusePlan implements AutoCloseable {
   /** The files of the new changeset, which precede {@link #compareFiles}. */
   final ListingSink target;
@@ -89,7 +92,8 @@ final class ReusePlan implements AutoCloseable {
         newEntries.advanceTo(entry.path(), added -> addChange(incoming, added));
     FileStatus status = file.getStatus();
     if (status == null && entry.version().isSubtree()) {
-      throw new WorkspaceException("directory=" + entry.path() + " was removed during the checkout");
+      throw new WorkspaceException(
+          "directory=" + entry.path() + " was removed during the checkout");
     }
     recordEdit(file, editedPaths);
     if (status != null) {

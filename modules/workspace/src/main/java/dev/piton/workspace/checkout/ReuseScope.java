@@ -23,7 +23,9 @@ import org.jspecify.annotations.Nullable;
  * index on disk or in the new changeset. Each other one is a single entry. Not thread-safe.
  */
 final class ReuseScope {
-  /** About 500 files. Listing fewer costs less than comparing two changesets after the read of main. */
+  /**
+   * About 500 files. Listing fewer costs less than comparing two changesets after the read of main.
+   */
   private static final long MIN_INDEX_BYTES = 32 << 10;
 
   /** The differences are held in memory. With more, most directories would be listed anyway. */
@@ -70,7 +72,11 @@ final class ReuseScope {
     try {
       differences =
           Differences.listDifferences(
-              repository, state.base().changeset(), base.changeset(), state.paths(), MAX_DIFFERENCE_COUNT);
+              repository,
+              state.base().changeset(),
+              base.changeset(),
+              state.paths(),
+              MAX_DIFFERENCE_COUNT);
     } catch (PitonException e) {
       if (e.getCode() != ErrorCode.NOT_FOUND) {
         throw e;
@@ -110,8 +116,10 @@ final class ReuseScope {
   void listFiles(Repository repository, ListingSink target) {
     try (IndexReader index = openIndex()) {
       index
-          .iterateEntries(
-              path -> dirty.mayDifferWithin(path) || expandedSubtrees.stream().anyMatch(subtree -> path.isWithin(subtree) || subtree.isBelow(path)))
+          .iterateEntries(path ->
+              dirty.mayDifferWithin(path)
+                  || expandedSubtrees.stream()
+                      .anyMatch(subtree -> path.isWithin(subtree) || subtree.isBelow(path)))
           .forEachRemaining(target::addEntry);
     }
     target.applyDifferences(differences);

@@ -20,8 +20,9 @@ import java.time.Instant;
 import java.util.List;
 
 /**
- * A large workspace's substitute, which is kept in the staging container for its next checkout. That
- * then links only what has changed. Nothing in a spare is trusted: it is compared like the workspace.
+ * A large workspace's substitute, which is kept in the staging container for its next checkout.
+ * That then links only what has changed. Nothing in a spare is trusted: it is compared like the
+ * workspace.
  */
 final class SpareRoot {
   private static final String NAME_PREFIX = "spare-";
@@ -43,7 +44,9 @@ final class SpareRoot {
     return NAME_PREFIX + Digest.compute(targetName.getBytes(UTF_8)).toString().substring(0, 16);
   }
 
-  /** Returns whether {@code directory}, a container's child {@code name}, is a spare still in use. */
+  /**
+   * Returns whether {@code directory}, a container's child {@code name}, is a spare still in use.
+   */
   static boolean isRetained(String name, Directory directory) {
     try (Directory metadata =
         name.startsWith(NAME_PREFIX) ? directory.findDirectory(Layout.METADATA) : null) {
@@ -52,14 +55,24 @@ final class SpareRoot {
       return owner != null
           && retired != null
           && owner.changedNanos() <= retired.changedNanos()
-          && Instant.EPOCH.plusNanos(retired.changedNanos()).plus(MAX_IDLE_TIME).isAfter(Instant.now());
+          && Instant.EPOCH
+              .plusNanos(retired.changedNanos())
+              .plus(MAX_IDLE_TIME)
+              .isAfter(Instant.now());
     }
   }
 
-  /** Replaces the metadata of {@code spare}, which was a workspace's, with the marks of its owner. */
+  /** Lets the next cleanup remove the spare of {@code owner}, if it has one. */
+  static void disownSpare(LockedWorkspace owner) {
+    owner.getMetadata().removeFile(OWNER);
+  }
+
+  /**
+   * Replaces the metadata of {@code spare}, which was a workspace's, with the marks of its owner.
+   */
   static void markRetired(Directory spare, LockedWorkspace owner) {
     spare.removeTree(Layout.METADATA);
-    owner.getMetadata().removeFile(OWNER);
+    disownSpare(owner);
     owner.getMetadata().createFile(OWNER, false).close();
     try (Directory metadata = spare.ensureDirectory(Layout.METADATA);
         FilePipeline pipeline = metadata.openPipeline()) {
@@ -87,10 +100,12 @@ final class SpareRoot {
                 IndexEntry entry = file.getEntry();
                 FileStatus status = file.getStatus();
                 if (status == null && entry.version().isSubtree()) {
-                  throw new WorkspaceException(spare.describeChild("") + " changed during its scan");
+                  throw new WorkspaceException(
+                      spare.describeChild("") + " changed during its scan");
                 } else if (status == null) {
                   missing.appendEntry(entry);
-                } else if (!status.isDirectory() && !entry.withContentStatus(status).equals(entry)) {
+                } else if (!status.isDirectory()
+                    && !entry.withContentStatus(status).equals(entry)) {
                   pipeline.removeFile(entry.path());
                   missing.appendEntry(entry);
                 }

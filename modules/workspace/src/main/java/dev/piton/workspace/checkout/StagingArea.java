@@ -263,14 +263,18 @@ final class StagingArea implements AutoCloseable {
    * DisplacedTree}. Returns false, without running {@code changeRoot}, if it cannot take that path.
    */
   boolean trySubstitute(
-      String targetName, LockedWorkspace workspace, Predicate<Directory> stageFiles, Runnable changeRoot) {
+      String targetName,
+      LockedWorkspace workspace,
+      Predicate<Directory> stageFiles,
+      Runnable changeRoot) {
     try {
       if (!stageFiles.test(directory)) {
         return false;
       }
       exchangeWith(
           targetName,
-          RootExchange.recordSubstitution(containerName, name, directory, workspace.getRoot(), targetName));
+          RootExchange.recordSubstitution(
+              containerName, name, directory, workspace.getRoot(), targetName));
     } catch (SystemCallException | PitonException | WorkspaceException _) {
       RootExchange.removeRecords(workspace);
       return false;
@@ -283,7 +287,8 @@ final class StagingArea implements AutoCloseable {
     // A file that was written by its path meanwhile must be saved.
     if (keepsSpare
         && isUnchanged(workspace)
-        && container.renameChild(name, container, SpareRoot.getName(targetName), Directory.RenameMode.NO_REPLACE)) {
+        && container.renameChild(
+            name, container, SpareRoot.getName(targetName), Directory.RenameMode.NO_REPLACE)) {
       RootExchange.removeRecords(workspace);
       try {
         SpareRoot.markRetired(directory, workspace);

@@ -2,7 +2,6 @@ package dev.piton.workspace.checkout;
 
 import static java.util.Objects.requireNonNull;
 
-import org.jspecify.annotations.Nullable;
 import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.files.Directories;
 import dev.piton.workspace.files.Directory;
@@ -33,6 +32,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies a transaction, whose intent is recorded, behind a substitute; see {@link RootExchange}. A
@@ -59,16 +59,18 @@ final class SubstituteRoot {
         StagingArea area = StagingArea.tryOpenSubstitute(parent, name, workspace, false)) {
       AtomicLong startNanos = new AtomicLong();
       boolean isPublished =
-          area != null && tryPublish(
-              area,
-              name,
-              (substitute, metadata) -> {
-                startNanos.set(workspace.readClockNanos());
-                listStagedFiles(files);
-                FileLinks.linkFiles(transaction.getStaging(), substitute, files);
-                DisplacedTree.recordEntries(metadata, writer -> files.forEach(writer::appendEntry));
-                return true;
-              });
+          area != null
+              && tryPublish(
+                  area,
+                  name,
+                  (substitute, metadata) -> {
+                    startNanos.set(workspace.readClockNanos());
+                    listStagedFiles(files);
+                    FileLinks.linkFiles(transaction.getStaging(), substitute, files);
+                    DisplacedTree.recordEntries(
+                        metadata, writer -> files.forEach(writer::appendEntry));
+                    return true;
+                  });
       if (isPublished) {
         DisplacedTree.removeFiles(workspace);
         FileLinks.refreshFingerprints(workspace, files.iterator(), startNanos.get());
@@ -84,7 +86,9 @@ final class SubstituteRoot {
   boolean tryPublishChanges(
       StagingArea area, String name, ReusePlan plan, @Nullable IndexReader subtreeSource) {
     return tryPublish(
-        area, name, (substitute, metadata) -> linkChanges(substitute, metadata, plan, subtreeSource));
+        area,
+        name,
+        (substitute, metadata) -> linkChanges(substitute, metadata, plan, subtreeSource));
   }
 
   /** {@code linkFiles} receives the substitute and its metadata directory. */
@@ -158,7 +162,11 @@ final class SubstituteRoot {
     }
   }
 
-  private boolean linkChanges(Directory substitute, Directory metadata, ReusePlan plan, @Nullable IndexReader subtreeSource) {
+  private boolean linkChanges(
+      Directory substitute,
+      Directory metadata,
+      ReusePlan plan,
+      @Nullable IndexReader subtreeSource) {
     Directory root = workspace.getRoot();
     if (!matchesEveryAccess(
         root, plan.directories, metadata.readAccess()::equalsExceptPermissions)) {

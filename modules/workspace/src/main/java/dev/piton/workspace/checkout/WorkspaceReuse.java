@@ -2,9 +2,6 @@ package dev.piton.workspace.checkout;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.piton.workspace.files.DirectoryAccess;
-import dev.piton.workspace.state.IndexReader;
-import java.util.Collections;
 import dev.piton.api.Deadline;
 import dev.piton.api.Repository;
 import dev.piton.api.RequestContext;
@@ -13,6 +10,7 @@ import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeDiff;
 import dev.piton.model.TreeValue;
 import dev.piton.workspace.files.Directory;
+import dev.piton.workspace.files.DirectoryAccess;
 import dev.piton.workspace.files.DirectoryCursor;
 import dev.piton.workspace.files.FileStatus;
 import dev.piton.workspace.files.MemoryCharge;
@@ -23,6 +21,7 @@ import dev.piton.workspace.state.DiscardedFiles;
 import dev.piton.workspace.state.DisplacedTree;
 import dev.piton.workspace.state.EntrySpool;
 import dev.piton.workspace.state.IndexEntry;
+import dev.piton.workspace.state.IndexReader;
 import dev.piton.workspace.state.Layout;
 import dev.piton.workspace.state.LockedWorkspace;
 import dev.piton.workspace.state.PathMarks;
@@ -34,6 +33,7 @@ import dev.piton.workspace.state.WorkspaceState;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -50,8 +50,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A checkout into an existing workspace, which writes only the files that differ. The smallest
  * subtree that holds every change is staged, with hard links to its unchanged files, and exchanged
- * by one rename. Where that is impossible or the subtree is large, the changes are made in place, if
- * possible behind a substitute; see {@link RootExchange} and {@link SpareRoot}. Not thread-safe.
+ * by one rename. Where that is impossible or the subtree is large, the changes are made in place,
+ * if possible behind a substitute; see {@link RootExchange} and {@link SpareRoot}. Not thread-safe.
  */
 final class WorkspaceReuse {
   /** Covers a file system whose times have a resolution of two seconds. */
@@ -106,7 +106,11 @@ final class WorkspaceReuse {
         state == null
             ? null
             : ReuseScope.findScope(
-                repository, download, workspace, state, request.isInPlace() ? null : readDefaultAccess());
+                repository,
+                download,
+                workspace,
+                state,
+                request.isInPlace() ? null : readDefaultAccess());
     base = scope != null ? scope.getBase() : download.fetchFiles(plan.target, (_, _, _) -> {});
     startNanos = workspace.readClockNanos();
     untracked = fillPlan();
@@ -214,6 +218,9 @@ final class WorkspaceReuse {
 
   /** The workspace is the child {@code name} of {@code parent}. */
   Base replaceFiles(Directory parent, String name) {
+    if (scope == null) {
+      SpareRoot.disownSpare(workspace);
+    }
     StagingArea.removeStaleAreas(parent);
     try (StagingArea spare = openSpare(parent, name)) {
       if (spare != null || request.isInPlace() || !tryExchange(parent, name)) {
@@ -233,8 +240,10 @@ final class WorkspaceReuse {
     if (scope == null
         || subtree == null
         || !canSubstitute()
-        || plan.countKeptFiles(canExchange(subtree) ? subtree : RepositoryPath.ROOT) < MIN_SPARE_FILE_COUNT
-        || !SubstituteRoot.matchesEveryAccess(workspace.getRoot(), plan.directories, readDefaultAccess()::equals)) {
+        || plan.countKeptFiles(canExchange(subtree) ? subtree : RepositoryPath.ROOT)
+            < MIN_SPARE_FILE_COUNT
+        || !SubstituteRoot.matchesEveryAccess(
+            workspace.getRoot(), plan.directories, readDefaultAccess()::equals)) {
       return null;
     }
     StagingArea spare = StagingArea.tryOpenSubstitute(parent, name, workspace, true);
@@ -274,7 +283,9 @@ final class WorkspaceReuse {
       boolean isSubstituted = false;
       if (needsSubstitute && canSubstitute()) {
         try (StagingArea fresh =
-                spare != null ? null : StagingArea.tryOpenSubstitute(parent, name, workspace, false);
+                spare != null
+                    ? null
+                    : StagingArea.tryOpenSubstitute(parent, name, workspace, false);
             IndexReader subtreeSource = scope == null ? null : scope.openIndex()) {
           StagingArea area = spare != null ? spare : fresh;
           isSubstituted =
@@ -291,7 +302,9 @@ final class WorkspaceReuse {
     }
   }
 
-  /** Returns whether the plan changed, because it did not list every file within {@code subtree}. */
+  /**
+   * Returns whether the plan changed, because it did not list every file within {@code subtree}.
+   */
   private boolean expandPlan(RepositoryPath subtree) {
     if (scope == null || plan.listsEveryFileWithin(subtree)) {
       return false;

@@ -1,14 +1,13 @@
 package dev.piton.workspace.files;
 
-
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
- * What one directory should hold, as the data of {@link JobOperation#COMPARE_DIRECTORY}: the seed of
- * the fingerprints (8 bytes), the sum of {@link #hashName} of every child (8), and for each file its
- * fingerprint (8), its name and a NUL. {@code launcher/compare.c} is the other reader.
+ * What one directory should hold, as the data of {@link JobOperation#COMPARE_DIRECTORY}: the seed
+ * of the fingerprints (8 bytes), the sum of {@link #hashName} of every child (8), and for each file
+ * its fingerprint (8), its name and a NUL. {@code launcher/compare.c} is the other reader.
  */
 public final class ExpectedChildren {
   /** In the order of the results of {@code launcher/compare.c}. */

@@ -46,7 +46,9 @@ public final class FileBatcher<T> implements AutoCloseable {
     batch.add(file);
     batchBytes += sizeBytes;
     fileCount++;
-    if (batch.size() >= Math.clamp(fileCount / GROWTH_FILE_COUNT, BATCH_FILE_COUNT, MAX_BATCH_FILE_COUNT) || batchBytes >= BATCH_BYTES) {
+    if (batch.size()
+            >= Math.clamp(fileCount / GROWTH_FILE_COUNT, BATCH_FILE_COUNT, MAX_BATCH_FILE_COUNT)
+        || batchBytes >= BATCH_BYTES) {
       tasks.submitTask(takeBatch());
     }
   }

@@ -1,6 +1,5 @@
 package dev.piton.workspace.files;
 
-import org.jspecify.annotations.Nullable;
 import dev.piton.model.Digest;
 import dev.piton.model.FileMode;
 import dev.piton.model.RepositoryPath;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Operations on many paths below one directory. They run in batches and in any order, and never

@@ -3,8 +3,8 @@ package dev.piton.workspace.files;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
-import dev.piton.workspace.files.ExpectedChildren.Outcome;
 import dev.piton.model.Utf8;
+import dev.piton.workspace.files.ExpectedChildren.Outcome;
 import dev.piton.workspace.files.SystemCalls.Call;
 import java.io.ByteArrayOutputStream;
 import java.lang.foreign.Arena;
@@ -174,7 +174,14 @@ final class NativeDirectory extends Directory {
         long fingerprint = fields.getLong(offset);
         offset += Long.BYTES;
         long name = buffer.address() + BUFFER_BYTES + offset;
-        if (calls.invoke(Call.STATX, descriptor, name, AT_SYMLINK_NOFOLLOW, FileStatus.BASIC_FIELDS, buffer.address()) < 0) {
+        if (calls.invoke(
+                Call.STATX,
+                descriptor,
+                name,
+                AT_SYMLINK_NOFOLLOW,
+                FileStatus.BASIC_FIELDS,
+                buffer.address())
+            < 0) {
           return Outcome.DIFFERENT;
         }
         FileStatus status = FileStatus.readFrom(buffer);
@@ -186,7 +193,9 @@ final class NativeDirectory extends Directory {
         }
       }
       long[] hashSum = {0};
-      visitNames(buffer, (bytes, start, end) -> hashSum[0] += ExpectedChildren.hashName(bytes, start, end));
+      visitNames(
+          buffer,
+          (bytes, start, end) -> hashSum[0] += ExpectedChildren.hashName(bytes, start, end));
       return hashSum[0] == fields.getLong(Long.BYTES) ? Outcome.EQUAL : Outcome.EQUAL_FILES;
     }
   }

@@ -2,10 +2,10 @@ package dev.piton.workspace.files;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.piton.workspace.files.ExpectedChildren.Outcome;
 import dev.piton.model.Digest;
 import dev.piton.model.FileMode;
 import dev.piton.model.RepositoryPath;
+import dev.piton.workspace.files.ExpectedChildren.Outcome;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -146,7 +146,8 @@ final class NativePipeline implements FilePipeline {
       // Only an exchange depends on a directory's own status.
       return directory == null
               || (access != null
-                  && (directory.getStatus().isMountRoot() || !directory.readAccess().equals(access)))
+                  && (directory.getStatus().isMountRoot()
+                      || !directory.readAccess().equals(access)))
           ? Outcome.DIFFERENT
           : ((NativeDirectory) directory).compareChildren(data);
     } catch (SystemCallException e) {

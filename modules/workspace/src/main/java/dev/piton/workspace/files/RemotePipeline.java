@@ -1,15 +1,15 @@
 package dev.piton.workspace.files;
 
-import java.nio.BufferUnderflowException;
-import java.util.Arrays;
-import dev.piton.workspace.files.ExpectedChildren.Outcome;
 import dev.piton.model.Digest;
 import dev.piton.model.FileMode;
 import dev.piton.model.RepositoryPath;
+import dev.piton.workspace.files.ExpectedChildren.Outcome;
 import dev.piton.workspace.files.JobChannel.Reply;
 import dev.piton.workspace.files.JobChannel.Request;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +29,7 @@ final class RemotePipeline implements FilePipeline {
   /** For the files that are too large for one operation. */
   private final DirectoryCursor cursor;
 
+  private final PieceDecoder decoder = new PieceDecoder();
   private @Nullable OpenFile chunkedFile;
   private @Nullable RuntimeException failure;
   private boolean isClosed;
@@ -42,8 +43,12 @@ final class RemotePipeline implements FilePipeline {
 
   @Override
   public void writePiece(Piece piece, Consumer<FileStatus> listener) {
+    decoder.addPiece(piece, content -> sendPiece(piece, content, listener));
+  }
+
+  private void sendPiece(Piece piece, byte[] content, Consumer<FileStatus> listener) {
     if (!piece.isWhole()) {
-      writeChunk(piece, listener);
+      writeChunk(piece, content, listener);
       return;
     }
     JobOperation operation =
@@ -54,8 +59,7 @@ final class RemotePipeline implements FilePipeline {
         };
     int value = piece.mode() == FileMode.FILE ? 0 : 0777;
     submitRequest(
-        new Request(
-            operation, rootHandle, piece.path().toString(), 0, value, piece.content().get()),
+        new Request(operation, rootHandle, piece.path().toString(), 0, value, content),
         result -> result == -Errno.EEXIST && operation == JobOperation.CREATE_DIRECTORY,
         reply -> {
           if (operation != JobOperation.CREATE_DIRECTORY) {
@@ -64,14 +68,14 @@ final class RemotePipeline implements FilePipeline {
         });
   }
 
-  private void writeChunk(Piece piece, Consumer<FileStatus> listener) {
+  private void writeChunk(Piece piece, byte[] content, Consumer<FileStatus> listener) {
     if (chunkedFile == null) {
       chunkedFile =
           cursor
               .ensureParent(piece.path())
               .createFile(piece.path().getName(), piece.mode() == FileMode.EXECUTABLE);
     }
-    chunkedFile.writeBytes(piece.content().get());
+    chunkedFile.writeBytes(content);
     if (piece.isLast()) {
       closeChunkedFile();
       // This also reports a failure of the writes.
@@ -132,11 +136,21 @@ final class RemotePipeline implements FilePipeline {
     // With a value, the reply has the directory's status and attributes.
     channel.sendBatched(
         new Request(
-            JobOperation.COMPARE_DIRECTORY, rootHandle, path.toString(), 0, access == null ? 0 : 1, expected.encode()),
+            JobOperation.COMPARE_DIRECTORY,
+            rootHandle,
+            path.toString(),
+            0,
+            access == null ? 0 : 1,
+            expected.encode()),
         0,
         reply -> {
-          boolean isComparable = (reply.result() == 0 || reply.result() == 1) && (access == null || hasAccess(reply, access));
-          listener.accept(!isComparable ? Outcome.DIFFERENT : reply.result() == 0 ? Outcome.EQUAL : Outcome.EQUAL_FILES);
+          boolean isComparable =
+              (reply.result() == 0 || reply.result() == 1)
+                  && (access == null || hasAccess(reply, access));
+          listener.accept(
+              !isComparable
+                  ? Outcome.DIFFERENT
+                  : reply.result() == 0 ? Outcome.EQUAL : Outcome.EQUAL_FILES);
         });
   }
 
@@ -204,7 +218,7 @@ final class RemotePipeline implements FilePipeline {
    */
   private void submitRequest(Request request, IntPredicate isTolerated, Consumer<Reply> listener) {
     if (failure != null) {
-      flush();
+      awaitOperations();
     }
     JobOperation operation = request.operation();
     String path = request.name();
@@ -227,6 +241,11 @@ final class RemotePipeline implements FilePipeline {
 
   @Override
   public void flush() {
+    decoder.flush();
+    awaitOperations();
+  }
+
+  private void awaitOperations() {
     cursor.close();
     channel.awaitReplies();
     if (failure != null) {
@@ -238,6 +257,7 @@ final class RemotePipeline implements FilePipeline {
   @Override
   public void close() {
     isClosed = true;
+    decoder.close();
     closeChunkedFile();
     cursor.close();
   }

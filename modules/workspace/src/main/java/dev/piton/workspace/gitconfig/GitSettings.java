@@ -72,7 +72,9 @@ public final class GitSettings {
     return isTrue(findValue("core.ignorecase"));
   }
 
-  /** Returns {@code bytes}, with their ASCII letters in lower case under {@code core.ignoreCase}. */
+  /**
+   * Returns {@code bytes}, with their ASCII letters in lower case under {@code core.ignoreCase}.
+   */
   public byte[] foldCase(byte[] bytes) {
     byte[] folded = bytes.clone();
     boolean ignoresCase = ignoresCase();

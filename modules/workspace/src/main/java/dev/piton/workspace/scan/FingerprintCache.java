@@ -1,9 +1,7 @@
 package dev.piton.workspace.scan;
 
 import dev.piton.workspace.files.SystemCallException;
-import dev.piton.workspace.state.IndexEntry;
 import dev.piton.workspace.state.IndexReader;
-import dev.piton.workspace.state.Layout;
 import dev.piton.workspace.state.LockedWorkspace;
 import dev.piton.workspace.state.WorkspaceState;
 import java.util.Arrays;

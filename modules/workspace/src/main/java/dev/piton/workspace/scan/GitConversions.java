@@ -192,7 +192,9 @@ public final class GitConversions implements AutoCloseable {
   private Map<String, String> findAttributes(RepositoryPath path) {
     Map<String, String> states = new HashMap<>();
     RepositoryPath matched =
-        settings.ignoresCase() ? RepositoryPath.of(new String(settings.foldCase(path.toBytes()), UTF_8)) : path;
+        settings.ignoresCase()
+            ? RepositoryPath.of(new String(settings.foldCase(path.toBytes()), UTF_8))
+            : path;
     overridingFile.fillStates(RepositoryPath.ROOT, matched, macros, states);
     for (RepositoryPath directory = path; !directory.isRoot(); ) {
       directory = directory.getParent();

@@ -72,7 +72,6 @@ public final class IgnoreRules implements AutoCloseable {
   /** The user's own rules, the strongest first. */
   private List<IgnoreFile> userFiles = List.of();
 
-
   public IgnoreRules(
       LockedWorkspace workspace, WorkspaceState state, Supplier<Repository> repository) {
     this(workspace, state.base().changeset(), state.paths(), repository, Map.of(), _ -> false);

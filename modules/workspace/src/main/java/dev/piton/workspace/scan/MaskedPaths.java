@@ -31,7 +31,8 @@ public final class MaskedPaths {
   }
 
   /**
-   * Returns the mask of each tracked file of {@code changes} at or below a special file or a mount point.
+   * Returns the mask of each tracked file of {@code changes} at or below a special file or a mount
+   * point.
    */
   public static NavigableMap<RepositoryPath, Mask> findMasks(
       LocalFiles files, List<LocalChange> changes) {

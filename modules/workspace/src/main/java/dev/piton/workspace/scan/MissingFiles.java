@@ -2,7 +2,6 @@ package dev.piton.workspace.scan;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.piton.workspace.state.PathMarks;
 import dev.piton.api.Blobs;
 import dev.piton.api.Repository;
 import dev.piton.model.BlobId;
@@ -18,6 +17,7 @@ import dev.piton.workspace.state.IndexEntry;
 import dev.piton.workspace.state.IndexReader;
 import dev.piton.workspace.state.Layout;
 import dev.piton.workspace.state.LockedWorkspace;
+import dev.piton.workspace.state.PathMarks;
 import dev.piton.workspace.state.WorkspaceState;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -121,7 +121,10 @@ public final class MissingFiles implements AutoCloseable {
     readRecordedMoves(workspace)
         .forEach((from, to) -> {
           Missing missing = missingFiles.get(from);
-          if (missing != null && !missing.isRenamed() && files.hasPath(to) && !selectedPaths.contains(to)) {
+          if (missing != null
+              && !missing.isRenamed()
+              && files.hasPath(to)
+              && !selectedPaths.contains(to)) {
             targets.put(from, to);
           }
         });
@@ -137,11 +140,17 @@ public final class MissingFiles implements AutoCloseable {
    * which the files' times no longer show them.
    */
   public static void recordMoves(
-      LockedWorkspace workspace, WorkspaceState state, Supplier<Repository> repository, ScanResult scan) {
+      LockedWorkspace workspace,
+      WorkspaceState state,
+      Supplier<Repository> repository,
+      ScanResult scan) {
     List<RepositoryPath> pairs = new ArrayList<>();
     try (MissingFiles finder = new MissingFiles(workspace, state, repository)) {
       finder
-          .findMoves(scan, scan.changes(), LocalRenames.detectRenames(scan.changes(), finder.files, repository))
+          .findMoves(
+              scan,
+              scan.changes(),
+              LocalRenames.detectRenames(scan.changes(), finder.files, repository))
           .forEach((from, to) -> pairs.addAll(List.of(from, to)));
     }
     if (!pairs.equals(PathMarks.POSSIBLE_MOVES.readPaths(workspace))) {
@@ -251,7 +260,9 @@ public final class MissingFiles implements AutoCloseable {
     return isOnOverlay;
   }
 
-  /** Another user's directory that was created after the base is a build's, such as a container's. */
+  /**
+   * Another user's directory that was created after the base is a build's, such as a container's.
+   */
   private void matchUnreadableDirectory(SkippedFile directory) {
     boolean isOwned = directory.status().ownerId() == workspace.getRoot().getEffectiveUserId();
     if (isOwned || SkippedFile.isReused(directory.status(), baseNanos)) {

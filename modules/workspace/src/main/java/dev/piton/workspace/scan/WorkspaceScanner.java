@@ -2,7 +2,6 @@ package dev.piton.workspace.scan;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.piton.workspace.state.DirtyDirectories;
 import dev.piton.api.Repository;
 import dev.piton.model.FileMode;
 import dev.piton.model.Limits;
@@ -13,6 +12,7 @@ import dev.piton.model.Utf8;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.DirectoryCursor;
 import dev.piton.workspace.files.FileStatus;
+import dev.piton.workspace.state.DirtyDirectories;
 import dev.piton.workspace.state.ExecutableBit;
 import dev.piton.workspace.state.IndexEntry;
 import dev.piton.workspace.state.IndexReader;

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The directories that may differ from an index. Each is checked whole, in parallel and without an
- * object for each file, so that a scan need enter only these. The sets are Bloom filters: their size
- * is bounded, and a false positive costs only a look. Not thread-safe.
+ * object for each file, so that a scan need enter only these. The sets are Bloom filters: their
+ * size is bounded, and a false positive costs only a look. Not thread-safe.
  */
 public final class DirtyDirectories {
   private static final int MIN_BIT_COUNT = 1 << 10;

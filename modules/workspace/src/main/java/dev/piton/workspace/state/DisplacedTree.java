@@ -1,6 +1,5 @@
 package dev.piton.workspace.state;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import dev.piton.model.CorruptDataException;
 import dev.piton.model.FileMode;
 import dev.piton.model.RepositoryPath;
@@ -11,6 +10,7 @@ import dev.piton.workspace.files.FilePipeline;
 import dev.piton.workspace.files.MemoryCharge;
 import dev.piton.workspace.files.SystemCallException;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
 /**

@@ -166,7 +166,9 @@ public final class IndexReader implements AutoCloseable {
     copyEntries(new long[0], writer);
   }
 
-  /** Passes the entries before {@code path} to {@code writer}, and consumes and returns that at it. */
+  /**
+   * Passes the entries before {@code path} to {@code writer}, and consumes and returns that at it.
+   */
   public @Nullable IndexEntry copyEntriesBefore(RepositoryPath path, IndexWriter writer) {
     byte[] bytes = path.toBytes();
     for (; peekRecord() != null && record.comparePath(bytes) < 0; skipRecord()) {

@@ -1,17 +1,17 @@
 package dev.piton.workspace.state;
 
-import dev.piton.model.Encoder;
 import dev.piton.model.Decoder;
 import dev.piton.model.Digest;
+import dev.piton.model.Encoder;
 import dev.piton.model.RepositoryPath;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A cursor over the stored entries of an index, which allocates nothing for one that is not decoded.
- * An entry is its parent if that differs from the last one's, then its name, its version and its
- * fingerprint. Not thread-safe.
+ * A cursor over the stored entries of an index, which allocates nothing for one that is not
+ * decoded. An entry is its parent if that differs from the last one's, then its name, its version
+ * and its fingerprint. Not thread-safe.
  */
 final class IndexRecord {
   private static final int MODE_AND_DIGEST_BYTES = 1 + Digest.SIZE_BYTES;
@@ -92,7 +92,8 @@ final class IndexRecord {
   }
 
   private RepositoryPath decodePath(int length) {
-    return new Decoder(new Encoder().writeBytes(Arrays.copyOf(path, length)).toByteArray()).readPath();
+    return new Decoder(new Encoder().writeBytes(Arrays.copyOf(path, length)).toByteArray())
+        .readPath();
   }
 
   /** Valid until the next entry, and not to be changed. */

@@ -1,13 +1,12 @@
 package dev.piton.workspace.state;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
 import dev.piton.model.Encoder;
-import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.OpenFile;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes an index: entries in path order, in blocks that start with their length, their checksum
@@ -100,10 +99,15 @@ public final class IndexWriter implements AutoCloseable {
     CRC32C checksum = new CRC32C();
     checksum.update(block.array(), HEADER_BYTES, payloadBytes);
     ByteBuffer output =
-        ByteBuffer.wrap(Arrays.copyOf(block.array(), block.position() + (needsTerminator ? HEADER_BYTES : 0)));
+        ByteBuffer.wrap(
+            Arrays.copyOf(block.array(), block.position() + (needsTerminator ? HEADER_BYTES : 0)));
     output.putInt(payloadBytes).putInt((int) checksum.getValue()).putLong(generation);
     if (needsTerminator) {
-      output.position(block.position()).putInt(0).putInt(computeChecksum(new byte[0])).putLong(generation);
+      output
+          .position(block.position())
+          .putInt(0)
+          .putInt(computeChecksum(new byte[0]))
+          .putLong(generation);
     }
     file.writeBytes(output.array());
     block.position(HEADER_BYTES);

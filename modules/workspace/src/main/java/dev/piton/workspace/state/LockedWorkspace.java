@@ -3,7 +3,6 @@ package dev.piton.workspace.state;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import dev.piton.workspace.files.DirectoryAccess;
 import dev.piton.api.Repository;
 import dev.piton.api.Walker;
 import dev.piton.api.Want;
@@ -13,6 +12,7 @@ import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeValue;
 import dev.piton.workspace.files.Directories;
 import dev.piton.workspace.files.Directory;
+import dev.piton.workspace.files.DirectoryAccess;
 import dev.piton.workspace.files.DirectoryCursor;
 import dev.piton.workspace.files.MemoryCharge;
 import dev.piton.workspace.files.SystemCallException;
@@ -314,7 +314,8 @@ public final class LockedWorkspace implements AutoCloseable {
   }
 
   /** Compares the files with the index, which {@link #openIndex} has checked. */
-  public DirtyDirectories findDirtyDirectories(WorkspaceState state, @Nullable DirectoryAccess access) {
+  public DirtyDirectories findDirtyDirectories(
+      WorkspaceState state, @Nullable DirectoryAccess access) {
     DirtyDirectories dirty =
         DirtyDirectories.createEmpty(getMetadata().getChildStatus(Layout.INDEX).sizeBytes());
     try (IndexReader index = reopenIndex(state)) {
