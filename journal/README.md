@@ -36,6 +36,8 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 - [The recovery gate](recovery-gate.md)
 - [Failover time](failover.md)
 - [A leader with a wrong clock or a slow disk](leader-handover.md)
+- [A read of main in one round trip from every region](three-regions-read.md)
+- [Faults and bulk data between regions](three-regions-faults.md)
 - [When a damaged store may discard its state](damaged-store-recovery.md)
 - [Full and unusable disks](full-disk.md)
 - [A voter that misses a membership change](membership-changes.md)
