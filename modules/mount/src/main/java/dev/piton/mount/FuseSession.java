@@ -53,6 +53,7 @@ final class FuseSession {
   }
 
   private final int device;
+  private final ReaderTurns turns;
   private final NodeTable nodes;
   private final FuseHandler handler;
   private final Supplier<Source> source;
@@ -66,6 +67,7 @@ final class FuseSession {
   FuseSession(int device, NodeTable nodes, Supplier<Source> source, MountCounters counters) {
     this.counters = counters;
     this.device = device;
+    this.turns = new ReaderTurns(device);
     this.nodes = nodes;
     this.handler = new FuseHandler(nodes);
     this.source = source;
@@ -73,12 +75,13 @@ final class FuseSession {
 
   void startReaders() {
     for (int index = 0; index < READER_COUNT; index++) {
+      int readerIndex = index;
       Thread.ofPlatform()
           .name("fuse-" + index)
           .daemon()
           .start(() ->
               ScopedValue.where(RequestContext.CURRENT, new CacheOnlyContext())
-                  .run(this::readRequests));
+                  .run(() -> readRequests(readerIndex)));
     }
   }
 
@@ -103,14 +106,16 @@ final class FuseSession {
     }
   }
 
-  private void readRequests() {
+  private void readRequests(int readerIndex) {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment memory = arena.allocate(REQUEST_BUFFER_BYTES, Long.BYTES);
       ByteBuffer message = memory.asByteBuffer().order(ByteOrder.nativeOrder());
       FuseReply reply = new FuseReply(arena, USUAL_MAX_READ_BYTES);
       while (true) {
+        turns.awaitTurn(readerIndex);
         int result = Libc.READ.invoke(device, memory.address(), memory.byteSize());
         if (result >= 0) {
+          turns.shareBacklog();
           serveRequest(FuseRequest.decode(message), reply);
         } else if (result != -Libc.ENOENT) {
           if (result != -Libc.ENODEV) {
@@ -119,6 +124,8 @@ final class FuseSession {
           return;
         }
       }
+    } catch (InterruptedException e) {
+      LOG.error("a reader of the FUSE device was interrupted", e);
     } finally {
       releaseDevice();
     }

@@ -22,6 +22,7 @@ enum Libc {
   CONNECT,
   DUP,
   OPEN,
+  POLL,
   READ,
   RECVMSG,
   SENDMSG,
