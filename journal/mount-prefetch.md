@@ -1,7 +1,7 @@
 # Fetching ahead for mounts
 
-A miss blocks a job for a round trip to the region cache. Reading 29,857 files in 12,000 directories one miss at a time would take over 40,000 of them. Figures are from 32 shared cores at a load
-average of 35 to 145, with the host's objects in RocksDB, so counts are more reliable than times.
+A miss blocks a job for a round trip to the region cache. Reading 29,857 files in 5,429 directories one miss at a time would take 35,000 of them. Figures are from 32 shared cores at a load
+average of 35 to 145, with the host's objects in RocksDB unless stated, so counts are more reliable than times.
 
 | Mechanism | By itself |
 |---|---|
@@ -17,7 +17,26 @@ The credit is the rule of renting or buying: it needs no guess about the job, an
 - **Comparing with the base.** What a job read in a directory that the base lacks was never fetched ahead. The comparison is with the previous mount's tree.
 - **Reading ahead from the host's JVM** was rejected before it was tried. A thread that waits for its own process's reply survives SIGKILL, so a killed host would never close its connection to the helper.
 
-## What remains
+## The first job
 
-A first job sends 85,000 requests to read everything, and the host spent 107 µs of CPU on each. In its profile, RocksDB took 29%, the JVM's own code 22% (mostly the collector), the kernel 15%, and no method of the file system more than 0.6%.
-The gain is therefore in the cache's disk reads, and in fewer requests: `FUSE_NOTIFY_STORE` for the siblings of a listed directory, and FUSE over io_uring where a machine enables it.
+A first job sends 66,000 requests to read everything. With the host's objects in RocksDB it took 12.1 s on 32 cores and 5.3 s on one, and the host spent over 100 µs of CPU on each request: RocksDB 29%, the JVM's own code 22%,
+the kernel 15%, and no method of the file system more than 0.6%. The cache's new disk alone brought that to about 3 s and 23 µs.
+
+That one core beat 32 pointed at wakeups: the kernel wakes eight waiting readers in rotation. Three alternating rounds at a load average of 75 to 110, as wall / host CPU ms; the commit "Try one waiting FUSE reader, with and without a spin" has all three:
+
+| Readers | Round 1 | Round 2 | Round 3 |
+|---|---|---|---|
+| Eight wait in the kernel | 3,087 / 1,510 | 3,168 / 1,510 | 4,176 / 2,300 |
+| **One waits, and the others join a backlog** | 2,854 / 1,580 | 2,245 / 1,230 | 2,696 / 1,470 |
+| The same, and it spins for 100 µs first | 2,502 / 2,080 | 2,110 / 1,370 | 2,460 / 2,520 |
+
+The spin saves another tenth for about 40% more CPU, which a host takes from its jobs, so it is gone. A parallel `rg` varied more between rounds than between these.
+
+Not tried: `FUSE_NOTIFY_STORE` for the siblings in a listed directory, and FUSE over io_uring, which this machine disables.
+
+## A mount by itself
+
+In a new container, `piton mount` by id took 9.7 ms, `piton cat` 5.4 and an empty command 3.1 (medians of 150 at a load average of 113), which misses the goal of 1.5 times `cat`. The time is spread out: 0.8 ms to create the overlay,
+0.3 to 0.7 for each of two top-level directories on ext4, three more round trips to the job, a fork, and the overlay's teardown when the container ends.
+
+Real builds of this project in a mount, against a checkout on ext4, in the jobs' CPU time: the launcher with `cc -O2` took 1.06 times as long, and two modules with Maven 1.03 (medians of 3).

@@ -9,18 +9,12 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Decides when each thread reads the device. The kernel wakes waiting readers in rotation, each on a
- * core that has gone idle, which costs more than the request. So only the first thread waits there,
- * after a short spin, and the others join while requests queue. Thread-safe.
+ * Decides when each thread reads the device. The kernel wakes waiting readers in rotation, each on
+ * a core that has gone idle, which costs more than the request. So only the first thread waits
+ * there, and the others join while requests queue. Thread-safe.
  */
 final class ReaderTurns {
   private static final int POLLIN = 1;
-
-  /** Longer than a job takes to wake and send its next request. On few cores, it would delay that job. */
-  private static final long SPIN_NANOS =
-      Long.getLong("piton.mount.spin", Runtime.getRuntime().availableProcessors() > 2 ? 100_000 : 0);
-
-  private static final boolean IS_OFF = Boolean.getBoolean("piton.mount.rotate");
 
   /** Bounds the delay of requests that arrive while the first thread waits for the disk. */
   private static final Duration STANDBY_INTERVAL = Duration.ofMillis(10);
@@ -38,17 +32,8 @@ final class ReaderTurns {
 
   /** Precedes each read. */
   void awaitTurn(int readerIndex) throws InterruptedException {
-    if (IS_OFF) return;
-    if (readerIndex == 0) {
-      long deadlineNanos = System.nanoTime() + SPIN_NANOS;
-      while (System.nanoTime() - deadlineNanos < 0 && !isReadable()) {
-        // A job that shares this core runs meanwhile.
-        Thread.yield();
-      }
-      return;
-    }
     Duration interval = readerIndex == 1 ? STANDBY_INTERVAL : IDLE_INTERVAL;
-    while (!isReadable()) {
+    while (readerIndex > 0 && !isReadable()) {
       var _ = backlog.tryAcquire(interval.toNanos(), TimeUnit.NANOSECONDS);
     }
   }
