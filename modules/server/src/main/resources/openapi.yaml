@@ -774,8 +774,11 @@ components:
               changeset: {$ref: '#/components/schemas/Id'}
               sequence: {$ref: '#/components/schemas/Sequence'}
               author: {type: string}
-              proposer: {type: string, description: The authenticated subject that started the change.}
+              proposer: {$ref: '#/components/schemas/Proposer'}
               time: {$ref: '#/components/schemas/Time'}
+    Proposer:
+      description: The authenticated subject that started the change. Null for a change from before 0.7.0 while no store is reachable.
+      type: [string, 'null']
     Changeset:
       type: object
       required: [changeset, sequence, parent, root, author, subject, proposer, time, message, state, change, landed_as, git_commit, git_id, draft, require_unchanged, file_count, files, next]
@@ -786,7 +789,7 @@ components:
         root: {$ref: '#/components/schemas/Id'}
         author: {type: string}
         subject: {type: string, description: The authenticated subject that created the changeset.}
-        proposer: {type: string, description: The authenticated subject that started the change.}
+        proposer: {$ref: '#/components/schemas/Proposer'}
         state:
           description: Of a listed draft, like change. Null for any other changeset, and while no store is reachable.
           type: [string, 'null']
@@ -825,7 +828,7 @@ components:
       type: object
       required: [changeset, sequence, author, proposer, time, message]
       properties:
-        proposer: {type: string, description: The authenticated subject that started the change.}
+        proposer: {$ref: '#/components/schemas/Proposer'}
         changeset: {$ref: '#/components/schemas/Id'}
         sequence: {$ref: '#/components/schemas/Sequence'}
         author: {type: string}

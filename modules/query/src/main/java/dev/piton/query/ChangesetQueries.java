@@ -1,9 +1,8 @@
 package dev.piton.query;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.piton.api.Blobs;
 import dev.piton.api.DraftStatus;
+import dev.piton.api.GitObject;
 import dev.piton.api.Repository;
 import dev.piton.api.RequestContext;
 import dev.piton.api.Revision;
@@ -13,9 +12,7 @@ import dev.piton.api.query.ShowPage;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Description;
-import dev.piton.model.ErrorCode;
 import dev.piton.model.FileChange;
-import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.Text;
 import dev.piton.model.TreeValue;
@@ -23,9 +20,11 @@ import dev.piton.query.CursorCodec.Cursor;
 import dev.piton.query.read.FileLists;
 import dev.piton.query.read.LogEntries;
 import dev.piton.query.read.LogEntries.Header;
+import dev.piton.query.read.OptionalLookups;
 import dev.piton.query.read.Proposers;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import java.util.function.Supplier;
 
 /** The paged query of one changeset and its files. Thread-safe. */
 final class ChangesetQueries {
@@ -35,12 +34,14 @@ final class ChangesetQueries {
   private static final long PATH_BYTES = 80;
 
   private final Repository repository;
-  private final GitIds gitIds;
+  private final Proposers proposers;
+  private final OptionalLookups gitIds = new OptionalLookups("a Git id");
+  private final OptionalLookups statuses = new OptionalLookups("a draft's state");
   private final CursorCodec<RepositoryPath> showCursors;
 
-  ChangesetQueries(Repository repository, String epoch) {
+  ChangesetQueries(Repository repository, Proposers proposers, String epoch) {
     this.repository = repository;
-    gitIds = new GitIds(repository);
+    this.proposers = proposers;
     showCursors = CursorCodec.ofPaths("show", epoch);
   }
 
@@ -49,7 +50,18 @@ final class ChangesetQueries {
     ChangesetId id = cursor == null ? revision.resolveId(repository) : cursor.changeset();
     Changeset changeset = repository.readChangeset(id);
     Description description = changeset.description();
-    String gitId = gitIds.findGitId(id);
+    // In an outage, the three lookups time out together.
+    Supplier<Optional<GitObject>> commitLookup =
+        id.equals(Changeset.GENESIS_ID)
+            ? Optional::empty
+            : gitIds.startLookup(() -> repository.getGitIndex().readCommit(id));
+    Supplier<Optional<List<DraftStatus>>> statusLookup =
+        changeset.isDraft()
+            ? statuses.startLookup(() -> repository.getDrafts().readStatuses(List.of(id)))
+            : Optional::empty;
+    String proposer = proposers.findProposers(List.of(new Header(id, changeset))).get(id);
+    String gitId = commitLookup.get().map(commit -> commit.id().toString()).orElse(null);
+    DraftStatus status = statusLookup.get().flatMap(list -> list.stream().findFirst()).orElse(null);
     List<FileChange> changes =
         FileLists.readPage(
             repository,
@@ -65,10 +77,6 @@ final class ChangesetQueries {
     String guardedPaths = Blobs.readText(repository, description.requireUnchanged());
     RequestContext.getCurrent()
         .holdMemory(heldBytes + PATH_BYTES * guardedPaths.chars().filter(c -> c == 0).count());
-    String proposer =
-        requireNonNull(
-            Proposers.readProposers(repository, List.of(new Header(id, changeset))).get(id));
-    DraftStatus status = changeset.isDraft() ? findStatus(id) : null;
     return new ShowPage(
         id,
         changeset.sequence(),
@@ -91,18 +99,6 @@ final class ChangesetQueries {
         !files.isEmpty() && !FileLists.endsWith(changeset.files(), files.getLast().path())
             ? showCursors.encodeCursor(id, files.getLast().path())
             : null);
-  }
-
-  /** A draft that a cache holds stays readable while the stores are unavailable. */
-  private @Nullable DraftStatus findStatus(ChangesetId draft) {
-    try {
-      return repository.getDrafts().readStatuses(List.of(draft)).stream().findFirst().orElse(null);
-    } catch (PitonException e) {
-      if (e.getCode() != ErrorCode.UNAVAILABLE) {
-        throw e;
-      }
-      return null;
-    }
   }
 
   /** Charges {@code text} on top of {@code heldBytes}, and returns the sum. */

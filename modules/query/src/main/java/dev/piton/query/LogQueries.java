@@ -24,6 +24,7 @@ import dev.piton.query.read.LogEntries;
 import dev.piton.query.read.LogEntries.Header;
 import dev.piton.query.read.LogFiles;
 import dev.piton.query.read.LogFiles.Selection;
+import dev.piton.query.read.Proposers;
 import dev.piton.query.read.Snapshot;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,12 +54,14 @@ final class LogQueries {
   private record Batch(List<Step> steps, @Nullable Position next) {}
 
   private final Repository repository;
+  private final Proposers proposers;
   private final TreeQueries trees;
   private final CursorCodec<Position> plainCursors;
   private final CursorCodec<Position> followCursors;
 
-  LogQueries(Repository repository, TreeQueries trees, String epoch) {
+  LogQueries(Repository repository, Proposers proposers, TreeQueries trees, String epoch) {
     this.repository = repository;
+    this.proposers = proposers;
     this.trees = trees;
     plainCursors =
         new CursorCodec<>(
@@ -98,7 +101,8 @@ final class LogQueries {
             ? followFile(start, page.limit())
             : readBatch(start, paths, page.limit());
     List<LogEntry> entries =
-        LogEntries.readEntries(repository, batch.steps.stream().map(Step::header).toList());
+        LogEntries.readEntries(
+            repository, batch.steps.stream().map(Step::header).toList(), proposers::findProposers);
     if (options.includesFiles()) {
       entries = addFiles(entries, batch.steps);
     }

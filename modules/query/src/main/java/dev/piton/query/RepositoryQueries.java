@@ -31,6 +31,7 @@ import java.util.List;
  */
 public final class RepositoryQueries implements Queries {
   private final Repository repository;
+  private final Proposers proposers;
   private final TreeQueries trees;
   private final ChangesetQueries changesets;
   private final LogQueries logs;
@@ -41,9 +42,10 @@ public final class RepositoryQueries implements Queries {
   /** Cursors are valid within {@code epoch} only. */
   public RepositoryQueries(Repository repository, String epoch) {
     this.repository = repository;
+    proposers = new Proposers(repository);
     trees = new TreeQueries(repository, epoch);
-    changesets = new ChangesetQueries(repository, epoch);
-    logs = new LogQueries(repository, trees, epoch);
+    changesets = new ChangesetQueries(repository, proposers, epoch);
+    logs = new LogQueries(repository, proposers, trees, epoch);
     watches = new WatchService(repository);
 
     draftPaths = new DraftPaths(repository, epoch);
@@ -75,8 +77,7 @@ public final class RepositoryQueries implements Queries {
   public BlameResult blameFile(Revision revision, RepositoryPath path) {
     Snapshot snapshot = Snapshot.resolveRevision(repository, revision, MainRequest.ofBlame(path));
     BlameRanges ranges =
-        Proposers.completeBlame(repository, repository.readBlame(snapshot.changeset(), path))
-            .ranges();
+        proposers.completeBlame(repository.readBlame(snapshot.changeset(), path)).ranges();
     RequestContext.getCurrent().holdMemory(ranges.estimateHeapBytes());
     return BlameResult.of(snapshot.changeset(), snapshot.sequence(), ranges);
   }

@@ -1,7 +1,5 @@
 package dev.piton.api.query;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.piton.api.Blame;
 import dev.piton.api.BlameRanges;
 import dev.piton.model.ChangesetId;
@@ -20,10 +18,10 @@ public record BlameResult(ChangesetId changeset, @Nullable Long sequence, List<R
       ChangesetId changeset,
       @Nullable Long sequence,
       String author,
-      String proposer,
+      @Nullable String proposer,
       OffsetDateTime time) {}
 
-  /** Returns a view of {@code ranges}, whose origins must have their proposers. */
+  /** Returns a view of {@code ranges}. */
   public static BlameResult of(ChangesetId changeset, @Nullable Long sequence, BlameRanges ranges) {
     return new BlameResult(
         changeset,
@@ -44,7 +42,7 @@ public record BlameResult(ChangesetId changeset, @Nullable Long sequence, List<R
                 origin.point().changeset(),
                 origin.point().sequence(),
                 origin.author(),
-                requireNonNull(origin.proposer()),
+                origin.proposer(),
                 origin.time());
           }
         });

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * A changeset in a log or a watch.
  *
  * @param sequence null for a draft
- * @param proposer the authenticated subject that started the change
+ * @param proposer the authenticated subject that started the change. Null if a release before 0.7.0
+ *     did not record it, and no store provided it in time
  * @param files null unless {@link LogOptions#includesFiles} was set
  * @param filesNext null unless {@code files} is only a prefix; then a cursor with which {@link
  *     Queries#diffFiles} lists the rest
@@ -18,7 +19,7 @@ public record LogEntry(
     ChangesetId changeset,
     @Nullable Long sequence,
     String author,
-    String proposer,
+    @Nullable String proposer,
     OffsetDateTime time,
     String message,
     @Nullable List<DiffPage.File> files,
@@ -27,7 +28,7 @@ public record LogEntry(
       ChangesetId changeset,
       @Nullable Long sequence,
       String author,
-      String proposer,
+      @Nullable String proposer,
       OffsetDateTime time,
       String message) {
     this(changeset, sequence, author, proposer, time, message, null, null);

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param root the id of the root tree
  * @param subject the authenticated subject that created the changeset
- * @param proposer the authenticated subject that started the change
+ * @param proposer the authenticated subject that started the change. Null if a release before 0.7.0
+ *     did not record it, and no store provided it in time
  * @param gitId the id under which Git clients get it; null if no store provided that in time
  * @param draft the draft from which the changeset was landed
  * @param state of a listed draft. Null for any other changeset, and while no store is reachable
@@ -28,7 +29,7 @@ public record ShowPage(
     String root,
     String author,
     String subject,
-    String proposer,
+    @Nullable String proposer,
     OffsetDateTime time,
     String message,
     @Nullable String gitCommit,

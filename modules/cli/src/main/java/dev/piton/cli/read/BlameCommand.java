@@ -1,6 +1,7 @@
 package dev.piton.cli.read;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.piton.api.FileContent;
 import dev.piton.api.MainRequest;
@@ -110,7 +111,7 @@ public final class BlameCommand extends FileCommand {
 
   /** It precedes the author, whose free text therefore cannot imitate it. */
   private static String formatProposer(BlameResult.Range range) {
-    return "[" + TerminalText.escapeLine(range.proposer()) + "]";
+    return "[" + TerminalText.escapeLine(requireNonNullElse(range.proposer(), "?")) + "]";
   }
 
   private static String formatAuthorName(BlameResult.Range range) {

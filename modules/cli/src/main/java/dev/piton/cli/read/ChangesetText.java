@@ -34,7 +34,7 @@ public final class ChangesetText {
             + formatField("sequence", formatSequence(entry.sequence()))
             + extraFields
             + formatField("author", entry.author())
-            + formatField("proposer", entry.proposer().isEmpty() ? null : entry.proposer())
+            + formatField("proposer", "".equals(entry.proposer()) ? null : entry.proposer())
             + formatField("time", TIME_FORMAT.format(entry.time()))
             + "\n");
     String message = entry.message().replace("\r\n", "\n");

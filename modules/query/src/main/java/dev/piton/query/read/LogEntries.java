@@ -1,7 +1,6 @@
 package dev.piton.query.read;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.HistoryEntry;
 import dev.piton.api.Repository;
@@ -18,6 +17,8 @@ import dev.piton.model.TreeValue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Turns changesets into log entries, with long messages read in batches. */
 public final class LogEntries {
@@ -54,7 +55,10 @@ public final class LogEntries {
   }
 
   /** Returns the entries of a prefix of {@code headers} that fits in a batch, and at least one. */
-  public static List<LogEntry> readEntries(Repository repository, List<Header> headers) {
+  public static List<LogEntry> readEntries(
+      Repository repository,
+      List<Header> headers,
+      Function<List<Header>, Map<ChangesetId, String>> proposerReader) {
     List<TreeValue> longMessages = new ArrayList<>();
     int count = 0;
     long batchBytes = 0;
@@ -73,13 +77,11 @@ public final class LogEntries {
     RequestContext.getCurrent().holdMemory(TEXT_FACTOR * batchBytes);
     BlobPrefetcher blobs = new BlobPrefetcher(repository, longMessages.stream());
     List<Header> batch = headers.subList(0, count);
-    Map<ChangesetId, String> proposers = Proposers.readProposers(repository, batch);
-    return batch.stream()
-        .map(header -> toEntry(header, requireNonNull(proposers.get(header.id)), blobs))
-        .toList();
+    Map<ChangesetId, String> proposers = proposerReader.apply(batch);
+    return batch.stream().map(header -> toEntry(header, proposers.get(header.id), blobs)).toList();
   }
 
-  private static LogEntry toEntry(Header header, String proposer, BlobPrefetcher blobs) {
+  private static LogEntry toEntry(Header header, @Nullable String proposer, BlobPrefetcher blobs) {
     Description description = header.changeset.description();
     String message =
         switch (description.message()) {

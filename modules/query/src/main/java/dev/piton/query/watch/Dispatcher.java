@@ -14,6 +14,7 @@ import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.query.read.LogEntries;
 import dev.piton.query.read.LogEntries.Header;
+import dev.piton.query.read.Proposers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -37,6 +38,7 @@ final class Dispatcher {
   private static final int MAX_PARENT_WALK_COUNT = 32;
 
   private final Repository repository;
+  private final Proposers proposers;
   private final Duration stallTimeout;
 
   // Guarded by this.
@@ -52,9 +54,10 @@ final class Dispatcher {
   private volatile Deadline contactExpiry = Deadline.after(Duration.ZERO);
 
   /** Subscriptions fail once main has neither advanced nor been read for {@code stallTimeout}. */
-  Dispatcher(Repository repository, Duration stallTimeout) {
+  Dispatcher(Repository repository, Proposers proposers, Duration stallTimeout) {
     this.stallTimeout = stallTimeout;
     this.repository = repository;
+    this.proposers = proposers;
   }
 
   /** {@code knownSequence} is a recent sequence of main, where an idle dispatcher starts. */
@@ -133,7 +136,7 @@ final class Dispatcher {
   private void dispatchBatch(RecentEntries recentEntries) {
     List<Header> headers =
         readHeaders(dispatchedSequence, repository.awaitTip(dispatchedSequence, POLL_TIMEOUT));
-    List<LogEntry> entries = LogEntries.readEntries(repository, headers);
+    List<LogEntry> entries = LogEntries.readEntries(repository, headers, proposers::readProposers);
     for (int index = 0; index < entries.size(); index++) {
       Changeset changeset = headers.get(index).changeset();
       Set<Subscription> matches = findSubscriptions(changeset);

@@ -15,6 +15,7 @@ import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.query.read.Interruptions;
 import dev.piton.query.read.LogEntries;
+import dev.piton.query.read.Proposers;
 import dev.piton.query.watch.RecentEntries.Reference;
 import java.time.Duration;
 import java.util.List;
@@ -33,6 +34,10 @@ public final class WatchService {
   private record Batch(List<LogEntry> entries, long throughSequence) {}
 
   private final Repository repository;
+
+  /** An event is delivered once, so it waits for its proposer. */
+  private final Proposers proposers;
+
   private final Dispatcher dispatcher;
 
   public WatchService(Repository repository) {
@@ -41,7 +46,8 @@ public final class WatchService {
 
   WatchService(Repository repository, Duration stallTimeout) {
     this.repository = repository;
-    dispatcher = new Dispatcher(repository, stallTimeout);
+    proposers = new Proposers(repository);
+    dispatcher = new Dispatcher(repository, proposers, stallTimeout);
   }
 
   /** Throws NOT_FOUND for a changeset that is not on main. */
@@ -114,7 +120,8 @@ public final class WatchService {
             new HistoryQuery(
                 subscription.getPaths(), afterSequence, endSequence, false, CATCH_UP_BATCH_COUNT));
     List<LogEntry> entries =
-        LogEntries.readEntries(repository, LogEntries.readHeaders(repository, history));
+        LogEntries.readEntries(
+            repository, LogEntries.readHeaders(repository, history), proposers::readProposers);
     boolean isComplete = entries.size() == history.size() && history.size() < CATCH_UP_BATCH_COUNT;
     return new Batch(
         entries, isComplete ? endSequence : history.get(entries.size() - 1).sequence());
