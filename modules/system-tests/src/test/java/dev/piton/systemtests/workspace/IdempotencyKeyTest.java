@@ -85,6 +85,26 @@ class IdempotencyKeyTest {
   }
 
   @Test
+  void concurrentLandsFromOneDraftLeaveNoOpenDraft() throws IOException {
+    CLUSTER.getApi().landFiles("m", Map.of("stack/a", "0"));
+    String draft = runIn(createEditedWorkspace("stack", "1"), "commit -m m").getStdout().strip();
+    List<Path> workspaces = new ArrayList<>();
+    for (int index = 0; index < 6; index++) {
+      Path workspace = createEditedWorkspace("stack", "0");
+      runIn(workspace, "update --rev " + draft);
+      Files.writeString(workspace.resolve("stack/new" + index), "new");
+      workspaces.add(workspace);
+    }
+
+    assertThat(
+            workspaces.parallelStream()
+                .map(workspace -> runIn(workspace, "land -m m --idempotency-key stack").getStdout())
+                .distinct())
+        .hasSize(1);
+    assertThat(listOpenDrafts("stack")).isEmpty();
+  }
+
+  @Test
   void keyStaysFreeAfterAConflict() throws IOException {
     CLUSTER.getApi().landFiles("m", Map.of("free/a", "0"));
     Path workspace = createEditedWorkspace("free", "1");

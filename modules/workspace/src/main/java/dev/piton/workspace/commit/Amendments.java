@@ -137,6 +137,9 @@ public final class Amendments {
       if (open != null && hasSameContent(repository, open, staged)) {
         return open;
       }
+      if (KeyedDrafts.hasKey(caller) && KeyedDrafts.findDraft(repository, caller) != null) {
+        throw new KeyedDrafts.KeyTakenException();
+      }
       checkAmendable(repository, record, draft);
       DraftUpdate.Publish publish =
           new DraftUpdate.Publish(

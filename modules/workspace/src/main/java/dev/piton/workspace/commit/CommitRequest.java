@@ -57,6 +57,11 @@ public record CommitRequest(
     this(caller, author, message, requireUnchanged, isResolved, List.of());
   }
 
+  CommitRequest withCaller(Caller newCaller) {
+    return new CommitRequest(
+        newCaller, author, message, requireUnchanged, isResolved, paths, isSquash);
+  }
+
   public CommitRequest withSquash(boolean newIsSquash) {
     return new CommitRequest(
         caller, author, message, requireUnchanged, isResolved, paths, newIsSquash);

@@ -1,6 +1,7 @@
 package dev.piton.workspace.commit;
 
 import dev.piton.api.Blobs;
+import dev.piton.api.Caller;
 import dev.piton.api.Change;
 import dev.piton.api.FileEdit;
 import dev.piton.api.LandRejections;
@@ -298,6 +299,9 @@ public final class WorkspaceLander {
     WorkspaceStatus status = workspace.getStatusOf(request.paths());
     Base base = workspace.getState().base();
     if (!status.scan().changes().isEmpty()) {
+      if (key != null && base.isDraft()) {
+        return commitAndLandOnce(status, key, message);
+      }
       boolean repeatsCommand =
           key == null
               && request.computeCommandDigest().equals(workspace.getState().landedMessage());
@@ -330,6 +334,30 @@ public final class WorkspaceLander {
     ContentReview.checkNoMasks(workspace, status, request);
     workspace.checkPathsExist(request.paths(), status.scan());
     throw new WorkspaceException(request.describeScope() + " has no changes to land");
+  }
+
+  /** The key also names the draft, or each further run would leave an open one for a queue. */
+  private LandOutcome commitAndLandOnce(WorkspaceStatus status, String landKey, String message) {
+    Caller caller =
+        KeyedDrafts.addKey(
+            request.caller(), "land:" + workspace.getState().base().changeset(), landKey);
+    ChangesetId draft;
+    try {
+      draft = Drafts.commitStatus(workspace, status, request.withCaller(caller));
+    } catch (KeyedDrafts.KeyTakenException _) {
+      Repository repository = workspace.getRepository();
+      draft = Objects.requireNonNull(KeyedDrafts.findDraft(repository, caller));
+      LandResult result =
+          repository.land(request.caller(), replaceKey(createStackRequest(draft), landKey));
+      if (result instanceof LandResult.Landed landed) {
+        KeyedDrafts.tryMoveToResult(workspace, landed.changeset());
+      }
+      return new LandOutcome(
+          result,
+          "another run with this key committed draft=%s; any other local changes need another key"
+              .formatted(draft));
+    }
+    return sendNew(createStackRequest(draft), message);
   }
 
   /** A run that was killed after its output leaves the same state as one that exited. */
