@@ -39,6 +39,8 @@ class GitSettingsTest extends WorkspaceFixture {
         "[includeIf \"gitdir:workspace/\"]\npath = nested/config",
         "[includeIf \"gitdir/i:**/WORKSPACE/.git\"]\npath = nested/config",
         "[includeIf \"gitdir:/elsewhere/\"]\npath = nested/config",
+        "[includeIf \"hasconfig:remote.*.url:https://h/**\"]\npath = nested/config\n[remote \"a\"]\nurl = https://h/a/b",
+        "[includeIf \"hasconfig:remote.*.url:https://h/*\"]\npath = nested/config\n[remote \"a\"]\nurl = https://h/a/b",
         "[core]\nignoreCase\nexcludesfile = ~/a b"
       })
   void ignoresTheSameFilesAsGit(String configuration) throws Exception {

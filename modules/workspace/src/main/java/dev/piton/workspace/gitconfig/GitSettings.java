@@ -12,6 +12,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class GitSettings {
   private static final int MAX_INCLUDE_DEPTH = 10;
   private static final int MAX_FILE_BYTES = 16 << 20;
+  private static final String REMOTE_CONDITION = "hasconfig:remote.*.url:";
   private static final Set<String> FALSE_VALUES = Set.of("", "0", "false", "no", "off");
 
   /** An item of GIT_CONFIG_PARAMETERS, which {@code git -c} passes to aliases and hooks. */
@@ -37,6 +39,8 @@ public final class GitSettings {
   private final Path root;
   private final Map<String, String> environment;
   private final Map<String, String> values = new HashMap<>();
+  private final Set<String> remoteUrls = new HashSet<>();
+  private boolean hasRemoteCondition;
   private boolean isLoaded;
 
   /** {@code root} is absolute. */
@@ -97,6 +101,11 @@ public final class GitSettings {
   private Optional<String> findValue(String key) {
     if (!isLoaded) {
       loadValues();
+      if (hasRemoteCondition && !remoteUrls.isEmpty()) {
+        // Such a condition also sees the remotes that follow it.
+        values.clear();
+        loadValues();
+      }
       isLoaded = true;
     }
     return Optional.ofNullable(values.get(key));
@@ -148,13 +157,20 @@ public final class GitSettings {
                     key.substring(key.indexOf('.') + 1, key.lastIndexOf('.')), directory));
     if (isIncluded && value != null) {
       loadFile(directory.resolve(expandHome(value)), depth + 1);
+    } else if (value != null && name.matches("remote\\..+\\.url")) {
+      remoteUrls.add(value);
     } else {
       values.put(name, value == null ? "true" : value);
     }
   }
 
-  /** A workspace counts as a repository on the branch main, without a remote. */
+  /** A workspace counts as a repository on the branch main. */
   private boolean matchesCondition(String condition, Path directory) {
+    if (condition.startsWith(REMOTE_CONDITION)) {
+      hasRemoteCondition = true;
+      String urlPattern = "/url/" + condition.substring(REMOTE_CONDITION.length());
+      return remoteUrls.stream().anyMatch(url -> matchesPattern(urlPattern, "url/" + url));
+    }
     String kind = condition.substring(0, condition.indexOf(':') + 1);
     String pattern = condition.substring(kind.length()) + (condition.endsWith("/") ? "**" : "");
     if (!kind.equals("gitdir:") && !kind.equals("gitdir/i:")) {
