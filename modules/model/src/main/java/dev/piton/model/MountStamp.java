@@ -9,7 +9,20 @@ package dev.piton.model;
 public final class MountStamp {
   private static final int HASH_BITS = 58;
 
+  /** overlayfs keeps the number of a layer in these top bits of an inode number. */
+  private static final int LAYER_BITS = 4;
+
   private MountStamp() {}
+
+  /** Returns the inode number in a mount. A file keeps it through a rename and an edit in place. */
+  public static long computeInode(PathHash path, Digest content) {
+    return (path.high() + content.word1()) >>> LAYER_BITS | 2;
+  }
+
+  /** Returns the result of {@link #computeInode} for the {@code inode} that a job sees. */
+  public static long removeLayerBits(long inode) {
+    return inode << LAYER_BITS >>> LAYER_BITS;
+  }
 
   /** Returns nanoseconds since the epoch. {@code content} is the id of a blob or of a tree. */
   public static long computeNanos(FileMode mode, Digest content) {

@@ -1,15 +1,13 @@
 package dev.piton.mount;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
 import dev.piton.model.Digest;
 import dev.piton.model.FileMode;
 import dev.piton.model.ManifestId;
 import dev.piton.model.MountStamp;
+import dev.piton.model.PathHash;
 import dev.piton.model.TreeId;
-import java.nio.ByteBuffer;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -52,23 +50,6 @@ record Node(
     }
   }
 
-  /** Half of a SHA-256 value over the components of a path. */
-  record PathHash(long high, long low) {
-    static final PathHash ROOT = new PathHash(0, 0);
-
-    PathHash resolveChild(String name) {
-      byte[] bytes = name.getBytes(UTF_8);
-      Digest digest =
-          Digest.compute(
-              ByteBuffer.allocate(2 * Long.BYTES + bytes.length)
-                  .putLong(high)
-                  .putLong(low)
-                  .put(bytes)
-                  .array());
-      return new PathHash(digest.word0(), digest.word1());
-    }
-  }
-
   boolean isDirectory() {
     return type == Type.DIRECTORY;
   }
@@ -89,11 +70,9 @@ record Node(
         secondContent == null ? null : new ManifestId(secondContent));
   }
 
-  /**
-   * Unlike a node id, it survives the inode's eviction. overlayfs needs the top bits for itself.
-   */
+  /** Unlike a node id, it survives the inode's eviction. */
   long getInodeNumber() {
-    return (path.high() + content.word1() + type.unixMode) >>> 4 | 2;
+    return MountStamp.computeInode(path, content);
   }
 
   long getChangedNanos() {

@@ -5,6 +5,7 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import dev.piton.model.Digest;
+import dev.piton.model.PathHash;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -220,7 +221,7 @@ final class NodeTable {
     boolean hasSecondContent = slots.get(JAVA_BYTE, getOffset(index, HAS_SECOND_CONTENT)) != 0;
     return new Node(
         TYPES.get(slots.get(JAVA_BYTE, getOffset(index, TYPE))),
-        new Node.PathHash(getLong(index, PATH), getLong(index, PATH + Long.BYTES)),
+        new PathHash(getLong(index, PATH), getLong(index, PATH + Long.BYTES)),
         getDigest(index, CONTENT),
         hasSecondContent ? getDigest(index, SECOND_CONTENT) : null,
         getLong(index, SIZE),

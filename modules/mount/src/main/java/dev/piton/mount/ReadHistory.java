@@ -2,6 +2,7 @@ package dev.piton.mount;
 
 import dev.piton.api.ObjectSource;
 import dev.piton.api.Want;
+import dev.piton.model.PathHash;
 import dev.piton.model.Tree;
 import dev.piton.model.TreeId;
 import dev.piton.model.TreeValue;
@@ -18,17 +19,17 @@ final class ReadHistory {
   private static final long MAX_CONTENT_BYTES = 32 << 20;
 
   /** A directory, or one of its shards, in two versions. */
-  private record Difference(Node.PathHash path, TreeId tree, TreeId base) {}
+  private record Difference(PathHash path, TreeId tree, TreeId base) {}
 
   /** One bit for each path. A collision or a lost update only changes what is fetched ahead. */
   private final long[] bits = new long[BIT_COUNT / Long.SIZE];
 
-  void recordRead(Node.PathHash path) {
+  void recordRead(PathHash path) {
     int index = (int) path.low() & (BIT_COUNT - 1);
     bits[index / Long.SIZE] |= 1L << index;
   }
 
-  private boolean wasRead(Node.PathHash path) {
+  private boolean wasRead(PathHash path) {
     int index = (int) path.low() & (BIT_COUNT - 1);
     return (bits[index / Long.SIZE] & 1L << index) != 0;
   }
@@ -36,7 +37,7 @@ final class ReadHistory {
   /** Takes one round trip for each level of directories. */
   void fetchDifferences(ObjectSource objects, TreeId tree, TreeId base) {
     Batch batch = new Batch();
-    batch.addDifference(new Difference(Node.PathHash.ROOT, tree, base));
+    batch.addDifference(new Difference(PathHash.ROOT, tree, base));
     int objectCount = 0;
     long contentBytes = 0;
     while (!batch.wants.isEmpty()) {
@@ -59,7 +60,7 @@ final class ReadHistory {
       if (baseMember != null && baseMember.value().equals(member.value())) {
         continue;
       }
-      Node.PathHash path =
+      PathHash path =
           member instanceof Tree.Entry entry
               ? difference.path().resolveChild(entry.name())
               : difference.path();

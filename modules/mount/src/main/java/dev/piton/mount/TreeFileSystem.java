@@ -8,6 +8,7 @@ import dev.piton.model.Digest;
 import dev.piton.model.FileMode;
 import dev.piton.model.Manifest;
 import dev.piton.model.ObjectId;
+import dev.piton.model.PathHash;
 import dev.piton.model.SymlinkTargets;
 import dev.piton.model.Tree;
 import dev.piton.model.TreeId;
@@ -128,7 +129,7 @@ final class TreeFileSystem {
     if (baseValue != null && value.equals(baseValue)) {
       return null;
     }
-    Node.PathHash path = parent.path().resolveChild(name);
+    PathHash path = parent.path().resolveChild(name);
     if (value instanceof TreeValue.File file) {
       BlobRef blob = file.blob();
       Digest manifest = blob.manifest() == null ? null : blob.manifest().digest();

@@ -1,5 +1,6 @@
 package dev.piton.mount;
 
+import dev.piton.model.PathHash;
 import dev.piton.model.TreeId;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -32,7 +33,7 @@ record View(TreeId tree, @Nullable TreeId base) {
   Node toNode() {
     return new Node(
         Node.Type.DIRECTORY,
-        Node.PathHash.ROOT,
+        PathHash.ROOT,
         tree.digest(),
         base == null ? null : base.digest(),
         Long.MAX_VALUE,

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piton.model.Digest;
+import dev.piton.model.PathHash;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -21,7 +22,7 @@ class NodeTableTest {
 
   private static Node createNode(Node.Type type, String name, long parentId) {
     Digest content = Digest.compute("content".getBytes(UTF_8));
-    return new Node(type, Node.PathHash.ROOT.resolveChild(name), content, null, 7, parentId);
+    return new Node(type, PathHash.ROOT.resolveChild(name), content, null, 7, parentId);
   }
 
   @Test

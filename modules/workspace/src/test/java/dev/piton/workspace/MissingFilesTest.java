@@ -216,6 +216,21 @@ class MissingFilesTest extends WorkspaceFixture {
     assertThat(listUnresolved()).contains("app/tools/run");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void hardLinkIsABuildsOnlyBesideAnotherWhoseOriginalRemains(boolean linksSibling)
+      throws IOException {
+    checkOut(Map.of(".gitignore", "file:build/", "a", "file:1", "b", "file:2"));
+    waitForClockTick();
+    Files.createDirectory(getRoot().resolve("build"));
+    for (String name : linksSibling ? List.of("a", "b") : List.of("a")) {
+      Files.createLink(getRoot().resolve("build/" + name), getRoot().resolve(name));
+    }
+    deleteFile("a");
+
+    assertThat(listUnresolved()).isEqualTo(linksSibling ? List.of() : List.of("a"));
+  }
+
   @Test
   void ignoredLinkThatReplacesADirectoryStopsALand() throws IOException {
     checkOut(Map.of(".gitignore", "file:vendor", "vendor/a", "file:1"));

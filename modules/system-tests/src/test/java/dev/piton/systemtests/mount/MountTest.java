@@ -78,6 +78,22 @@ class MountTest {
     assertThat(job.runScript("rm src/app/out; piton unmount src; ls -A src")).isEmpty();
   }
 
+  @Test
+  void moveToAnIgnoredPathStopsALandButADeletionBesideACopyDoesNot() {
+    cluster
+        .getApi()
+        .landFiles(
+            "Add files",
+            Map.of("move/.gitignore", "build/\n", "move/a", "1", "move/b", "2", "move/c", "3"));
+    job.runScript("piton mount src; cd src/move; mkdir -p build/lib; cp -p a b c build/lib");
+    job.runScript("cd src/move; rm a; piton land -m Delete");
+
+    job.runScript("cd src/move; mv b build/renamed; echo edited >>build/renamed");
+
+    assertThat(job.runScript("cd src; piton land -m Move 2>&1 || echo exit=$?"))
+        .contains("move/build/renamed", "exit=3");
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void randomOperationsHaveTheSameEffectAsInCheckout(int seed) {

@@ -7,6 +7,8 @@ import dev.piton.api.Repository;
 import dev.piton.model.BlobId;
 import dev.piton.model.FileMode;
 import dev.piton.model.Limits;
+import dev.piton.model.MountStamp;
+import dev.piton.model.PathHash;
 import dev.piton.model.RepositoryPath;
 import dev.piton.query.text.ContentFingerprint;
 import dev.piton.workspace.files.FileStatus;
@@ -68,6 +70,7 @@ public final class MissingFiles implements AutoCloseable {
   private final WorkspaceState state;
   private final Supplier<Repository> repository;
   private final LocalFiles files;
+  private final CopiedDirectories copiedDirectories;
 
   private final FileStatus stateStatus;
   private @Nullable Boolean isOnOverlay;
@@ -78,6 +81,7 @@ public final class MissingFiles implements AutoCloseable {
   private final Map<RepositoryPath, Missing> missingFiles = new TreeMap<>();
   private final Map<String, List<Missing>> missingByName = new HashMap<>();
   private final NavigableMap<Long, List<Missing>> missingBySize = new TreeMap<>();
+  private final Map<Long, RepositoryPath> missingByMountInode = new HashMap<>();
   private final Set<DirectoryMove> directoryMoves = new HashSet<>();
   private final Map<BlobId, ContentFingerprint> baseContents = new HashMap<>();
   private final NavigableMap<RepositoryPath, RepositoryPath> targets = new TreeMap<>();
@@ -91,6 +95,7 @@ public final class MissingFiles implements AutoCloseable {
     this.state = state;
     this.repository = repository;
     this.files = new LocalFiles(workspace.getRoot());
+    this.copiedDirectories = new CopiedDirectories(workspace.getRoot());
     this.stateStatus = workspace.getMetadata().getChildStatus(Layout.STATE);
     this.baseNanos = stateStatus.changedNanos();
   }
@@ -181,6 +186,7 @@ public final class MissingFiles implements AutoCloseable {
     Set<LocalChange> renamed = new HashSet<>(renameSources.values());
     renameSources.forEach(
         (target, source) -> directoryMoves.add(DirectoryMove.of(source.path(), target)));
+    boolean isMount = workspace.isMount();
     for (LocalChange deletion : deletions) {
       FileVersion version = requireNonNull(deletion.base());
       if (!addedBlobs.contains(version.blob())) {
@@ -190,6 +196,10 @@ public final class MissingFiles implements AutoCloseable {
         missingFiles.put(path, missing);
         missingByName.computeIfAbsent(path.getName(), _ -> new ArrayList<>()).add(missing);
         missingBySize.computeIfAbsent(version.sizeBytes(), _ -> new ArrayList<>()).add(missing);
+        if (isMount && !missing.isRenamed()) {
+          missingByMountInode.put(
+              MountStamp.computeInode(PathHash.of(path), version.blob().digest()), path);
+        }
       }
     }
   }
@@ -215,6 +225,12 @@ public final class MissingFiles implements AutoCloseable {
       missingFiles.values().stream()
           .filter(missing -> skipped.path().equals(missing.removedDirectory()))
           .forEach(missing -> targets.putIfAbsent(missing.path(), skipped.path()));
+    }
+    // A rename in a mount resets the birth time, but keeps the inode number.
+    RepositoryPath source =
+        missingByMountInode.get(MountStamp.removeLayerBits(skipped.status().inode()));
+    if (source != null) {
+      targets.putIfAbsent(source, skipped.path());
     }
     Candidate candidate = new Candidate(skipped);
     candidate.matchAny(missingByName.getOrDefault(skipped.path().getName(), List.of()));
@@ -293,7 +309,10 @@ public final class MissingFiles implements AutoCloseable {
 
     private boolean mayBe(Missing missing) {
       boolean hasSameName = missing.path().getName().equals(file.path().getName());
-      boolean isCopy = file.reason() == Reason.IGNORED && isOtherInode(missing);
+      boolean isCopy =
+          file.reason() == Reason.IGNORED
+              && (isOtherInode(missing)
+                  || (hasSameName && copiedDirectories.isCopyOf(file, missing.path())));
       if (missing.isRenamed()) {
         return !isCopy && isEqual(missing);
       }
