@@ -126,6 +126,7 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 - [A draft records its lineage](recorded-lineage.md)
 - [Merging from recorded facts](merge-redesign.md)
 - [Git import](git-import.md)
+- [Git push](git-push.md)
 - [One merge, with resolutions](one-merge.md)
 - [A search that can stop inside a line](grep-engine.md)
 - [The Git mirror, and imports beside lands](git-mirror.md)

@@ -1,6 +1,6 @@
 /*
- * git-remote-piton: the remote helper of gitremote-helpers(7) for piton::URL_PATH. It relays protocol
- * v2 to a host cache's socket, and leaves any other PITON_URL to Git's own HTTP helper.
+ * git-remote-piton: the remote helper of gitremote-helpers(7) for piton::URL_PATH. It relays a fetch
+ * or a push to a host cache's socket, and leaves any other PITON_URL to Git's HTTP helper.
  */
 #define _GNU_SOURCE
 #include "protocol.h"
@@ -14,6 +14,12 @@
 
 /* A node walks the history of a full clone before it can send a keep-alive. */
 enum { RESPONSE_TIMEOUT_SECONDS = 300, MAX_ATTEMPT_COUNT = 4, MAX_REQUEST_BYTES = 64 << 20 };
+
+/* Above a node's limit for a pack, so that the node usually words the refusal. */
+enum { MAX_PUSH_BYTES = 300 << 20 };
+
+/* Starts the advertisement of a push over HTTP, and is no part of it on a connection. */
+static const char SERVICE_HEADER[] = "001f# service=git-receive-pack\n0000";
 
 static const char SOCKET_SCHEME[] = "unix://";
 
@@ -51,14 +57,16 @@ static void send_to_git(const char *bytes, size_t size) {
   if (!write_output(STDOUT_FILENO, bytes, size)) exit(EXIT_ERROR);
 }
 
-static void relay_response(void) {
+static void relay_response(size_t skipped_size) {
   static char bytes[256 << 10];
+  if (skipped_size > 0 && !receive_body(bytes, skipped_size)) fail("the host cache's response ended early");
   for (size_t size; (size = receive_body_part(bytes, sizeof bytes)) > 0;) send_to_git(bytes, size);
   if (!is_body_complete()) fail("the host cache's response ended early");
 }
 
 /* Returns whether a host responded. Otherwise stores why not, and whether a retry may succeed. */
-static bool try_sockets(const char *head, const struct buffer *body, struct buffer *reason, bool *is_transient) {
+static bool try_sockets(const char *head, const struct buffer *body, size_t skipped_size, struct buffer *reason,
+                        bool *is_transient) {
   for (const char *urls = getenv("PITON_URL"); urls != NULL; urls = strchr(urls, ',') ? strchr(urls, ',') + 1 : NULL) {
     const char *url = parse_socket_url(urls);
     if (url == NULL) continue;
@@ -67,7 +75,7 @@ static bool try_sockets(const char *head, const struct buffer *body, struct buff
     int error = errno;
     reason->size = 0;
     if (status == 200) {
-      relay_response();
+      relay_response(skipped_size);
     } else if (status < 0) {
       char *text = format_text("piton: no response from the host cache: %s\n",
                                status == STATUS_UNREACHABLE ? strerror(error) : "connection closed");
@@ -83,12 +91,12 @@ static bool try_sockets(const char *head, const struct buffer *body, struct buff
   return false;
 }
 
-/* Every request of protocol v2 is stateless, so any socket may get it, and get it again. */
-static void relay_request(const char *method, const char *suffix, const struct buffer *body) {
+/* Every request is stateless and repeatable, so any socket may get it, and get it again. */
+static void relay_request(const char *method, const char *suffix, const struct buffer *body, size_t skipped_size) {
   char *head = format_text("%s %s/%s HTTP/1.1\r\nGit-Protocol: version=2", method, url_path, suffix);
   struct buffer reason = {0};
   bool is_transient = false;
-  for (int attempt = 1; !try_sockets(head, body, &reason, &is_transient); attempt++) {
+  for (int attempt = 1; !try_sockets(head, body, skipped_size, &reason, &is_transient); attempt++) {
     if (!is_transient || attempt == MAX_ATTEMPT_COUNT) {
       write_output(STDERR_FILENO, reason.bytes, reason.size);
       exit(EXIT_ERROR);
@@ -112,21 +120,39 @@ static bool read_request(struct buffer *body) {
   return false;
 }
 
+/* Git accepts protocol v2 whatever it is configured to request. */
+static void relay_fetch(void) {
+  struct buffer body = {0};
+  relay_request("GET", "info/refs?service=git-upload-pack", &body, 0);
+  while (read_request(&body)) relay_request("POST", "git-upload-pack", &body, 0);
+}
+
+/* Git closes its output after the pack, and then reads the report. */
+static void relay_push(void) {
+  enum { READ_BYTES = 256 << 10 };
+  struct buffer body = {0};
+  relay_request("GET", "info/refs?service=git-receive-pack", &body, strlen(SERVICE_HEADER));
+  for (size_t size; (size = fread(reserve_bytes(&body, READ_BYTES), 1, READ_BYTES, stdin)) > 0;) {
+    body.size += size;
+    if (body.size > MAX_PUSH_BYTES) fail("the push exceeds %d bytes; try git -c push.negotiate=true", MAX_PUSH_BYTES);
+  }
+  if (body.size > strlen("0000")) relay_request("POST", "git-receive-pack", &body, 0);
+}
+
 static int serve_commands(void) {
   for (char line[256]; fgets(line, sizeof line, stdin) != NULL && strcmp(line, "\n") != 0;) {
     if (strcmp(line, "capabilities\n") == 0) {
-      send_to_git("stateless-connect\n\n", strlen("stateless-connect\n\n"));
-    } else if (strcmp(line, "stateless-connect git-upload-pack\n") == 0) {
-      struct buffer body = {0};
+      send_to_git("connect\n\n", strlen("connect\n\n"));
+    } else if (strcmp(line, "connect git-upload-pack\n") == 0) {
       send_to_git("\n", 1);
-      relay_request("GET", "info/refs?service=git-upload-pack", &body);
-      while (read_request(&body)) {
-        relay_request("POST", "git-upload-pack", &body);
-        send_to_git("0002", 4);
-      }
+      relay_fetch();
+      break;
+    } else if (strcmp(line, "connect git-receive-pack\n") == 0) {
+      send_to_git("\n", 1);
+      relay_push();
       break;
     } else {
-      fail("through a socket, Git can only fetch, with protocol.version=2");
+      fail("through a socket, Git can only fetch and push");
     }
   }
   return 0;

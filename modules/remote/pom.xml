@@ -22,7 +22,10 @@
     <dependency>
       <groupId>dev.piton</groupId>
       <artifactId>piton-git</artifactId>
-      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.piton</groupId>
+      <artifactId>piton-query</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.piton</groupId>

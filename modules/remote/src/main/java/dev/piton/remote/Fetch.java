@@ -114,6 +114,11 @@ final class Fetch {
     PacketWriter writer = response.getWriter();
     CommitSelection selectedCommits = selectCommits();
     response.beginPack(hasSideBand);
+    // Another store may not know a draft's id without the commit.
+    wants.commits().stream()
+        .filter(commit -> commit.commit().isOnMain() || commit.parents().isEmpty())
+        .limit(1)
+        .forEach(commit -> response.recordCommit(commit.getId()));
     // Git does not repeat a request that was shed.
     RequestContext.getCurrent().setHeartbeatSender(() -> hasSideBand && trySendKeepAlive());
     try {

@@ -2,12 +2,13 @@ package dev.piton.remote;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.piton.api.Caller;
 import dev.piton.api.Repository;
 import dev.piton.model.ChangesetId;
-import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
 import dev.piton.model.git.GitId;
 import dev.piton.remote.pack.GitObjects;
+import dev.piton.remote.push.PushedStack;
 import dev.piton.remote.wire.PacketReader;
 import dev.piton.remote.wire.PacketWriter;
 import java.io.BufferedInputStream;
@@ -15,6 +16,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One node's side of Git's smart HTTP protocol. Thread-safe. */
@@ -30,6 +32,7 @@ public final class GitRemote {
   private final Repository repository;
   private final long maxKeptBytes;
   private final TreeRequests treeRequests = new TreeRequests();
+  private final ServedCommits servedCommits = new ServedCommits();
   private final Cache<GitId, ChangesetId> listedViews =
       Caffeine.newBuilder().maximumSize(MAX_LISTED_VIEW_COUNT).executor(Runnable::run).build();
 
@@ -43,16 +46,13 @@ public final class GitRemote {
   }
 
   /**
-   * Answers {@code GET URL/info/refs?service=SERVICE}. A failure precedes all output.
+   * Answers {@code GET URL/info/refs?service=SERVICE} for a fetch. A failure precedes all output.
    *
    * @param protocol the header Git-Protocol
    */
   public void writeAdvertisement(
       RemoteUrl url, @Nullable String service, @Nullable String protocol, OutputStream output)
       throws IOException {
-    if (RECEIVE_PACK.equals(service)) {
-      throw createPushError();
-    }
     if (!UPLOAD_PACK.equals(service)) {
       throw PitonException.invalidRequest(
           "service is not " + UPLOAD_PACK + "; Git's dumb protocol is not supported");
@@ -76,6 +76,7 @@ public final class GitRemote {
     GitObjects objects = new GitObjects(repository, maxKeptBytes);
     Namespace namespace = openNamespace(url, objects);
     PacketReader reader = new PacketReader(new BufferedInputStream(body));
+    response.setCommitListener(id -> servedCommits.recordCommit(url, id));
     if (isV2(protocol)) {
       new UploadPackV2(objects, namespace, response).serveCommand(reader);
     } else {
@@ -83,10 +84,35 @@ public final class GitRemote {
     }
   }
 
-  public static PitonException createPushError() {
-    return new PitonException(
-        ErrorCode.FORBIDDEN,
-        "this remote accepts no push; create a draft with `piton commit`, or land with `piton land`");
+  /** Answers {@code GET URL/info/refs?service=git-receive-pack}. A failure precedes all output. */
+  public void writePushAdvertisement(RemoteUrl url, Caller caller, OutputStream output)
+      throws IOException {
+    caller.checkCanWrite();
+    Stream<GitId> served = servedCommits.listCommits(url).stream();
+    Stream<GitId> haves =
+        url instanceof RemoteUrl.View
+            ? served.filter(listedViews.asMap()::containsKey)
+            : Stream.concat(served, openRepositoryBases().sampleMain().stream());
+    ReceivePack.writeAdvertisement(haves.distinct().toList(), new PacketWriter(output));
+  }
+
+  /**
+   * Answers {@code POST URL/git-receive-pack}, and returns a line for each effect. A refusal is
+   * part of the response. It throws for malformed commands, before any output.
+   */
+  public List<String> serveReceivePack(
+      RemoteUrl url, Caller caller, InputStream body, OutputStream output) throws IOException {
+    GitObjects objects = new GitObjects(repository, maxKeptBytes);
+    PushedStack.BaseFinder bases =
+        url instanceof RemoteUrl.View view
+            ? new ViewNamespace(objects, view, listedViews)
+            : openRepositoryBases();
+    return new ReceivePack(objects, bases, caller)
+        .serveRequest(new BufferedInputStream(body), new PacketWriter(output));
+  }
+
+  private RepositoryBases openRepositoryBases() {
+    return new RepositoryBases(repository, repository.getGitIndex());
   }
 
   private Namespace openNamespace(RemoteUrl url, GitObjects objects) {

@@ -1,9 +1,11 @@
 package dev.piton.remote;
 
 import dev.piton.model.PitonException;
+import dev.piton.model.git.GitId;
 import dev.piton.remote.wire.PacketWriter;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /**
@@ -19,6 +21,7 @@ public final class RemoteResponse {
   private final PacketWriter writer;
   private final boolean isCompressed;
   private final LongConsumer memoryReservation;
+  private Consumer<GitId> commitListener = _ -> {};
   private Section section = Section.LINES;
 
   /**
@@ -39,6 +42,15 @@ public final class RemoteResponse {
       case SIDE_BAND -> writer.writeBandError(message);
       case RAW_PACK -> throw error;
     }
+  }
+
+  void setCommitListener(Consumer<GitId> listener) {
+    commitListener = listener;
+  }
+
+  /** Reports that the response sends the wanted commit {@code id}. */
+  void recordCommit(GitId id) {
+    commitListener.accept(id);
   }
 
   PacketWriter getWriter() {

@@ -23,6 +23,8 @@ import dev.piton.model.git.GitType;
 import dev.piton.remote.pack.CommitNode;
 import dev.piton.remote.pack.GitObjects;
 import dev.piton.remote.pack.TreeRef;
+import dev.piton.remote.push.PushBase;
+import dev.piton.remote.push.PushedStack;
 import dev.piton.remote.wire.FetchRequest;
 import dev.piton.remote.wire.ObjectFilter;
 import java.util.ArrayList;
@@ -34,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * One parentless commit with only some paths of a changeset. Every node builds the same commit, but
  * no store knows its id, so a node remembers the changesets of those that it has listed.
  */
-final class ViewNamespace implements Namespace {
+final class ViewNamespace implements Namespace, PushedStack.BaseFinder {
   private final GitObjects objects;
   private final Repository repository;
   private final RemoteUrl.View url;
@@ -82,6 +84,23 @@ final class ViewNamespace implements Namespace {
   @Override
   public List<CommitNode> findCommits(List<GitId> ids) {
     return List.of();
+  }
+
+  /** A view that this node has not listed is in the pack, and its trailer names the changeset. */
+  @Override
+  public @Nullable PushBase findBase(List<GitId> ids, List<PushedStack.Commit> commits) {
+    GitId id = ids.getLast();
+    ChangesetId changeset =
+        commits.size() < ids.size()
+            ? listedViews.getIfPresent(id)
+            : RepositoryBases.findTrailer(commits.getLast());
+    CommitNode view =
+        changeset == null
+            ? null
+            : RequestContext.getCurrent().computeWithMemory(() -> buildView(changeset));
+    return changeset != null && view != null && view.getId().equals(id)
+        ? new PushBase(id, changeset, view.tree(), url.paths())
+        : null;
   }
 
   private CommitNode buildCurrentView() {

@@ -236,8 +236,6 @@ class FetchTest extends RemoteFixture {
     landVersions(1);
     runGit("clone -q " + getUrl() + " a");
 
-    assertThatThrownBy(() -> runGit("-C a push origin HEAD:refs/for/main"))
-        .hasMessageContaining("accepts no push");
     assertThatThrownBy(() -> runGit("clone " + getUrl("other.git") + " b"))
         .hasMessageContaining("is not /git/repo.git");
     assertThatThrownBy(() -> runGit("clone --filter=sparse:oid=main:x " + getUrl() + " b"))

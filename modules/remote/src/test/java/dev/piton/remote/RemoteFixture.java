@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import dev.piton.api.Caller;
 import dev.piton.api.Change;
 import dev.piton.api.FileEdit;
 import dev.piton.git.GitImporter;
@@ -12,6 +13,7 @@ import dev.piton.git.ImportProgress;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.PitonException;
 import dev.piton.testing.InMemoryRepository;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -42,10 +44,12 @@ abstract class RemoteFixture {
   final InMemoryRepository repository = new InMemoryRepository();
 
   /** Keeps so little that most fetches also load trees a second time. */
-  final GitRemote remote = new GitRemote(repository, 500);
+  volatile GitRemote remote = new GitRemote(repository, 500);
 
   final AtomicInteger requestCount = new AtomicInteger();
   final AtomicLong sentBytes = new AtomicLong();
+  final AtomicLong receivedBytes = new AtomicLong();
+  volatile Caller caller = InMemoryRepository.ADMIN;
   volatile boolean compresses;
   int protocolVersion = 2;
   private HttpServer server;
@@ -144,8 +148,18 @@ abstract class RemoteFixture {
     int status = 200;
     String type = "application/x-git-upload-pack-";
     try {
-      RemoteUrl url = RemoteUrl.parse(path.replaceFirst("/(info/refs|git-upload-pack)$", ""));
-      if (exchange.getRequestMethod().equals("GET")) {
+      RemoteUrl url = RemoteUrl.parse(path.replaceFirst("/(info/refs|git-\\w+-pack)$", ""));
+      if (exchange.getRequestURI().toString().endsWith(GitRemote.RECEIVE_PACK)) {
+        boolean isAdvertisement = exchange.getRequestMethod().equals("GET");
+        type = "application/x-git-receive-pack-" + (isAdvertisement ? "advertisement" : "result");
+        if (isAdvertisement) {
+          remote.writePushAdvertisement(url, caller, body);
+        } else {
+          byte[] request = exchange.getRequestBody().readAllBytes();
+          receivedBytes.addAndGet(request.length);
+          remote.serveReceivePack(url, caller, new ByteArrayInputStream(request), body);
+        }
+      } else if (exchange.getRequestMethod().equals("GET")) {
         String service = exchange.getRequestURI().getQuery().substring("service=".length());
         remote.writeAdvertisement(url, service, protocol, body);
         type += "advertisement";

@@ -48,7 +48,7 @@ class ModuleDependencyTest {
     "mount, model api",
     "workspace, model api query merge",
     "git, model api query",
-    "remote, model api",
+    "remote, model api query git",
     "server, io model api remote query merge client consensus store cache security config",
     "cluster, io model api client security config",
     "cli, io model api query merge client consensus store cache security config server workspace mount git cluster",

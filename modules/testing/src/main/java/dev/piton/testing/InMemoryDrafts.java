@@ -32,6 +32,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -163,6 +164,11 @@ final class InMemoryDrafts implements DraftService {
       throw new AbandonedDraftException(holder);
     }
     return holder != null ? holder : id;
+  }
+
+  synchronized Optional<ChangesetId> findDraft(Caller caller, String key) {
+    return Optional.ofNullable(
+        keyHolders.get(StoredDraftKeys.computeExactKey(caller.subject(), key)));
   }
 
   private synchronized @Nullable ChangesetId findKeyHolder(ChangesetId draft) {

@@ -15,6 +15,7 @@ import dev.piton.api.FileEdit;
 import dev.piton.api.HistoryEntry;
 import dev.piton.api.HistoryQuery;
 import dev.piton.api.ImportedCommit;
+import dev.piton.api.KeyLookups;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.api.Lineage;
@@ -66,6 +67,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
@@ -102,6 +104,8 @@ public class InMemoryRepository implements Repository, FeedSource {
     storeObject(Changeset.GENESIS.toObject());
     gitIndex.addHandlers(services);
     services.addHandler(ChangeRecord.READ, (_, ids) -> drafts.readChanges(ids));
+    services.addHandler(KeyLookups.FIND_DRAFT, drafts::findDraft);
+    services.addHandler(KeyLookups.FIND_LAND, this::findLand);
   }
 
   /** Lands {@code files} on the tip, which must succeed. */
@@ -308,6 +312,11 @@ public class InMemoryRepository implements Repository, FeedSource {
       landsByKey.put(key, new KeyedLand(request, landed));
     }
     return result;
+  }
+
+  private synchronized Optional<LandResult.Landed> findLand(Caller caller, String key) {
+    return Optional.ofNullable(landsByKey.get(List.of(caller.subject(), key)))
+        .map(land -> land.result().toReplay());
   }
 
   @Override

@@ -18,7 +18,7 @@ public record TrailerBlock(List<String> trailers, boolean endsMessage) {
   private static final TrailerBlock NONE = new TrailerBlock(List.of(), false);
   private static final Pattern KEY = Pattern.compile("[A-Za-z0-9-]++[ \t]*+:");
 
-  static TrailerBlock find(String message) {
+  public static TrailerBlock find(String message) {
     List<String> lines = List.of(message.split("\n", -1));
     int titleStart = 0;
     while (titleStart < lines.size() && isBlank(lines.get(titleStart))) {

@@ -113,7 +113,8 @@ public final class GitObjects {
    * Returns each of {@code refs} by its id, in a few round trips; or null if {@code isAccepted}
    * rejects their heap size, which is known before most of that is allocated.
    */
-  @Nullable Map<GitId, GitTree> tryLoadTrees(Collection<TreeRef> refs, LongPredicate isAccepted) {
+  public @Nullable Map<GitId, GitTree> tryLoadTrees(
+      Collection<TreeRef> refs, LongPredicate isAccepted) {
     Map<GitId, GitTree> trees = new HashMap<>();
     Map<GitId, TreeId> sources = new HashMap<>();
     Set<GitId> unresolvedIds = new LinkedHashSet<>();

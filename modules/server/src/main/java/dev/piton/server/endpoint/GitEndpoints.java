@@ -4,6 +4,7 @@ import static dev.piton.server.admission.RequestClass.BULK;
 import static dev.piton.server.admission.RequestClass.LAND;
 import static dev.piton.server.admission.RequestClass.READ;
 
+import dev.piton.api.Caller;
 import dev.piton.api.Repository;
 import dev.piton.api.RequestContext;
 import dev.piton.model.Limits;
@@ -25,6 +26,11 @@ import java.util.zip.ZipException;
 public final class GitEndpoints {
   private static final String PROTOCOL_HEADER = "Git-Protocol";
 
+  /**
+   * Git prints the refusal of a pack only if the node has read all of it, past the pack's limit.
+   */
+  private static final long MAX_PUSH_BODY_BYTES = 4L << 30;
+
   private final GitRemote remote;
 
   public GitEndpoints(Repository repository) {
@@ -35,19 +41,28 @@ public final class GitEndpoints {
     return List.of(
         Route.ofGet(GitRequests.INFO_REFS_PATH, READ, this::serveAdvertisement, "service"),
         Route.ofPost(GitRequests.UPLOAD_PACK_PATH, BULK, this::serveUploadPack),
-        Route.ofPost(
+        new Route(
+            "POST",
             GitRequests.RECEIVE_PACK_PATH,
             LAND,
-            _ -> {
-              throw GitRemote.createPushError();
-            }));
+            List.of(),
+            MAX_PUSH_BODY_BYTES,
+            this::serveReceivePack));
   }
 
   private void serveAdvertisement(Exchange exchange) throws IOException {
     exchange.setHeader("Cache-Control", "no-store");
+    String service = exchange.getQuery().findText("service");
+    if (GitRemote.RECEIVE_PACK.equals(service)) {
+      remote.writePushAdvertisement(
+          parseUrl(exchange),
+          exchange.getCaller(),
+          exchange.openResponse("application/x-git-receive-pack-advertisement"));
+      return;
+    }
     remote.writeAdvertisement(
         parseUrl(exchange),
-        exchange.getQuery().findText("service"),
+        service,
         exchange.findHeader(PROTOCOL_HEADER),
         exchange.openResponse("application/x-git-upload-pack-advertisement"));
   }
@@ -68,6 +83,25 @@ public final class GitEndpoints {
       sendError(response, PitonException.invalidRequest("the body is not valid gzip"));
     } catch (PitonException e) {
       sendError(response, e);
+    }
+  }
+
+  private void serveReceivePack(Exchange exchange) throws IOException {
+    Caller caller = exchange.getCaller();
+    caller.checkCanWrite();
+    exchange.setHeader("Cache-Control", "no-store");
+    try (InputStream body = openBody(exchange)) {
+      List<String> effects =
+          remote.serveReceivePack(
+              parseUrl(exchange),
+              caller,
+              body,
+              exchange.openResponse("application/x-git-receive-pack-result"));
+      if (!effects.isEmpty()) {
+        exchange.setOutcome("push: " + PitonException.quoteValue(effects.getLast()));
+      }
+    } catch (ZipException _) {
+      throw PitonException.invalidRequest("the body is not valid gzip");
     }
   }
 

@@ -1,0 +1,25 @@
+# Git push
+
+Stock Git could fetch from every node, but a change still needed `piton commit`. A push has to become drafts or a land with
+exactly the pushed tree, once, from a pack that nobody has checked.
+
+## Decisions
+
+| Question | Options | Choice and reason |
+|---|---|---|
+| Where the pack lives | A temporary file with an index; the heap | The heap, inflated, and charged to the write budget before each allocation. It needs no disk and no cleanup. The cost is a limit of 256 MiB, and less on a small heap |
+| Reuse of the importer | Its `CommitConverter` over a JGit `ObjectReader`; only its parts | Its commit decoding, names and rename detection. Its tree diff reads one tree for each call, which on a host is a round trip, and it forgives what a push must refuse: legacy modes, repeated names and empty directories |
+| Deltas | JGit's `BinaryDelta`; our own | Our own 60 lines. JGit's is internal, and the size must be charged before it is allocated |
+| Proof that the trees are equal | Derive the draft's tree on a store and compare; check each changed tree | Check: the base's tree is the mapping's, and each changed tree must equal its own canonical form under names that map back. That needs no write. The fuzz test compares every accepted push with the store's derivation |
+| A refusal halfway up a stack | Repeat the stores' rules in the remote; stage the stack first | Stage it. No request lists a new stack atomically, and a second copy of the rules would drift. It doubles the writes of a stack, and leaves unlisted drafts as a failed rebase does |
+| Repeats and `Change-Id` | A replicated table; draft keys | Keys, which need no new log entry. A change's first draft has the key of its `Change-Id`, and each amendment that of its commit |
+| A stack that conflicts | Leave its drafts open; abandon them | Abandon those made only for the land, or a merge queue would pick them up. They have keys of their own, so the same commits can still be pushed for review |
+| The draft's commit id | Keep the pushed bytes; derive it | Derive it. Keeping them needs an exception to the frozen mapping. Signatures are lost, as they are at a land anyway |
+| The helper on a socket | `push`, with `git send-pack` as a child; `connect` | `connect`. Git uses `stateless-connect` only to fetch, and prefers `connect` for both once it is offered. It accepts a v2 response without having asked, so the fetch only lost its response-end packets |
+
+## Wrong guesses
+
+- A repeated push of a commit whose draft was amended since first succeeded, and printed the old draft. After `git reset` to
+  that commit, its author would believe it open while the other version lands. It is now refused, and names the replacement.
+- The sampled `.have` lines were expected to keep a push under 10 KB, 70 commits behind. It took 15 KB: the samples are multiples
+  of powers of two, so that all clients ask for the same ones, and the nearest was 39 commits below the base.

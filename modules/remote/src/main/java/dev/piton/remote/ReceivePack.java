@@ -1,0 +1,153 @@
+package dev.piton.remote;
+
+import dev.piton.api.Caller;
+import dev.piton.api.RequestContext;
+import dev.piton.model.ErrorCode;
+import dev.piton.model.PitonException;
+import dev.piton.model.git.GitId;
+import dev.piton.remote.pack.GitObjects;
+import dev.piton.remote.push.Push;
+import dev.piton.remote.push.PushedStack;
+import dev.piton.remote.push.ReceivedPack;
+import dev.piton.remote.wire.PacketReader;
+import dev.piton.remote.wire.PacketWriter;
+import dev.piton.remote.wire.PushRequest;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The push side of gitprotocol-pack(5), which has no v2. It serves one request. */
+record ReceivePack(GitObjects objects, PushedStack.BaseFinder bases, Caller caller) {
+  private static final String REVIEW_REF = "refs/for/main";
+  private static final String SIDE_BAND = "side-band-64k";
+  private static final String REPORT_STATUS = "report-status";
+
+  /** libgit2 fails if the object format is last. */
+  private static final String CAPABILITIES =
+      String.join(
+          " ",
+          REPORT_STATUS,
+          SIDE_BAND,
+          "ofs-delta no-thin",
+          GitRemote.OBJECT_FORMAT,
+          GitRemote.AGENT);
+
+  /**
+   * Lists no ref, since Git refuses to push to an advertised main that has moved. It leaves out of
+   * its pack what those of {@code haves} reach that it has too.
+   */
+  static void writeAdvertisement(List<GitId> haves, PacketWriter writer) throws IOException {
+    writer.writeLine("# service=" + GitRemote.RECEIVE_PACK);
+    writer.writeFlush();
+    String suffix = "\0" + CAPABILITIES;
+    for (GitId id : haves) {
+      writer.writeLine(id + " .have" + suffix);
+      suffix = "";
+    }
+    if (haves.isEmpty()) {
+      writer.writeLine(GitId.ZERO + " capabilities^{}" + suffix);
+    }
+    writer.writeFlush();
+  }
+
+  /** Returns the messages of the updates that took effect. */
+  List<String> serveRequest(InputStream body, PacketWriter writer) throws IOException {
+    PushRequest request = PushRequest.parse(new PacketReader(body));
+    if (request.updates().isEmpty()) {
+      // Git probes so before it streams a pack of over 1 MiB.
+      return List.of();
+    }
+    Map<String, PitonException> refusals = new LinkedHashMap<>();
+    Map<String, GitId> updates = new LinkedHashMap<>();
+    request
+        .updates()
+        .forEach((ref, id) -> {
+          if (!ref.equals(REVIEW_REF) && !ref.equals(Namespace.MAIN)) {
+            refusals.put(
+                ref,
+                PitonException.invalidRequest(
+                    "push to %s to create drafts, or to %s to land; no other ref can be pushed"
+                        .formatted(REVIEW_REF, Namespace.MAIN)));
+          } else if (id.equals(GitId.ZERO)) {
+            refusals.put(ref, PitonException.invalidRequest("a ref cannot be deleted"));
+          } else {
+            updates.put(ref, id);
+          }
+        });
+    List<String> messages = new ArrayList<>();
+    if (!updates.isEmpty()) {
+      try {
+        caller.checkCanWrite();
+        ReceivedPack pack = ReceivedPack.read(body);
+        updates.forEach((ref, id) -> {
+          try {
+            messages.addAll(updateRef(ref, id, pack));
+          } catch (PitonException e) {
+            refusals.put(ref, e);
+          }
+        });
+      } catch (PitonException e) {
+        updates.keySet().forEach(ref -> refusals.put(ref, explainPackError(e)));
+      }
+    }
+    // Git reads no response until it has sent the whole request.
+    body.transferTo(OutputStream.nullOutputStream());
+    refusals.values().forEach(RequestContext.getCurrent()::reportFailure);
+    writeReport(request, refusals, messages, writer);
+    return messages;
+  }
+
+  private List<String> updateRef(String ref, GitId id, ReceivedPack pack) {
+    RequestContext.getCurrent().restartDeadline();
+    Push push = new Push(objects, caller, pack, PushedStack.findStack(id, pack, bases));
+    return ref.equals(REVIEW_REF) ? push.createDrafts() : push.landCommits();
+  }
+
+  private static PitonException explainPackError(PitonException error) {
+    return error.getCode() != ErrorCode.TOO_LARGE
+        ? error
+        : new PitonException(
+            ErrorCode.TOO_LARGE,
+            error.getMessage()
+                + "; if the commits are smaller, push with git -c push.negotiate=true, and"
+                + " otherwise use piton commit",
+            error);
+  }
+
+  private static void writeReport(
+      PushRequest request,
+      Map<String, PitonException> refusals,
+      List<String> messages,
+      PacketWriter writer)
+      throws IOException {
+    ByteArrayOutputStream report = new ByteArrayOutputStream();
+    if (request.capabilities().contains(REPORT_STATUS)) {
+      PacketWriter lines = new PacketWriter(report);
+      lines.writeLine("unpack ok");
+      for (String ref : request.updates().keySet()) {
+        PitonException refusal = refusals.get(ref);
+        lines.writeLine(
+            refusal == null
+                ? "ok " + ref
+                : "ng " + ref + " " + PacketWriter.formatMessage("piton: " + refusal.getMessage()));
+      }
+      lines.writeFlush();
+    } else if (!refusals.isEmpty()) {
+      throw refusals.values().iterator().next();
+    }
+    if (!request.capabilities().contains(SIDE_BAND)) {
+      report.writeTo(writer.getRawOutput());
+      return;
+    }
+    for (String message : messages) {
+      writer.writeBandMessage(message);
+    }
+    report.writeTo(writer.openDataBand());
+    writer.writeFlush();
+  }
+}

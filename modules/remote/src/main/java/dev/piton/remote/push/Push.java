@@ -1,0 +1,171 @@
+package dev.piton.remote.push;
+
+import dev.piton.api.Caller;
+import dev.piton.api.DraftState;
+import dev.piton.api.DraftStatus;
+import dev.piton.api.DraftUpdate;
+import dev.piton.api.KeyLookups;
+import dev.piton.api.LandRequest;
+import dev.piton.api.LandResult;
+import dev.piton.api.Repository;
+import dev.piton.api.RequestContext;
+import dev.piton.model.Changeset;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.ErrorCode;
+import dev.piton.model.PitonException;
+import dev.piton.remote.pack.GitObjects;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The effect of pushing one commit. Each method returns the lines that Git prints, or throws a
+ * refusal. Not thread-safe.
+ */
+public final class Push {
+  private static final int MAX_LISTED_PATH_COUNT = 10;
+
+  private final GitObjects objects;
+  private final Repository repository;
+  private final Caller caller;
+  private final ReceivedPack pack;
+  private final PushedStack stack;
+
+  public Push(GitObjects objects, Caller caller, ReceivedPack pack, PushedStack stack) {
+    this.objects = objects;
+    this.repository = objects.getRepository();
+    this.caller = caller;
+    this.pack = pack;
+    this.stack = stack;
+  }
+
+  /** Lists one draft for each commit, unless an earlier push has. */
+  public List<String> createDrafts() {
+    ChangesetId base = stack.base().changeset();
+    if (stack.commits().isEmpty()) {
+      if (!repository.readChangeset(base).isDraft()) {
+        throw PitonException.invalidRequest("commit " + stack.tip() + " is already on main");
+      }
+      return List.of("Draft " + base);
+    }
+    checkRelated();
+    StackConverter converter = new StackConverter(objects, pack, stack);
+    List<ConvertedCommit> commits = converter.convertCommits(caller::checkCanDraft);
+    converter.uploadBlobs(caller);
+    List<ChangesetId> drafts = new PushedDrafts(repository, caller, base, commits).listDrafts();
+    List<DraftStatus> statuses = repository.getDrafts().readStatuses(drafts);
+    List<String> lines = new ArrayList<>();
+    for (int index = 0; index < drafts.size(); index++) {
+      DraftState state = statuses.get(index).state();
+      lines.add(
+          "Draft %s%s %s"
+              .formatted(
+                  drafts.get(index),
+                  state == DraftState.OPEN ? "" : " (" + state.getWireName() + ")",
+                  commits.get(index).getTitle()));
+    }
+    return lines;
+  }
+
+  /** Lands the commits, and the drafts below them, whole or not at all. */
+  public List<String> landCommits() {
+    caller.checkCanLand();
+    LandResult.Landed landed = findEarlierLand();
+    if (landed == null) {
+      Changeset base = repository.readChangeset(stack.base().changeset());
+      if (stack.commits().isEmpty() && !base.isDraft()) {
+        if (repository.readMain().sequence() != base.getLandedSequence()) {
+          throw PitonException.invalidRequest(
+              "commit %s is already on main, which never moves back".formatted(stack.tip()));
+        }
+        return List.of("Nothing to land");
+      }
+      landed = landStack(base);
+    }
+    return List.of(
+        "%s %s at sequence %d. Its commit has a new id, so run git pull --rebase"
+            .formatted(
+                landed.isReplayed() ? "Already landed" : "Landed",
+                landed.changeset(),
+                landed.sequence()));
+  }
+
+  private LandResult.Landed landStack(Changeset base) {
+    ChangesetId baseId = stack.base().changeset();
+    if (stack.commits().isEmpty()) {
+      return land(new LandRequest.OfDraft(getLandKey(), baseId));
+    }
+    checkRelated();
+    StackConverter converter = new StackConverter(objects, pack, stack);
+    List<ConvertedCommit> commits = converter.convertCommits(caller::checkCanLand);
+    converter.uploadBlobs(caller);
+    PushedDrafts drafts = new PushedDrafts(repository, caller, baseId, commits);
+    if (drafts.hasEarlierDraft()) {
+      return land(new LandRequest.OfDraft(getLandKey(), drafts.listDrafts().getLast()));
+    }
+    if (commits.size() == 1 && !base.isDraft()) {
+      return land(new LandRequest.OfChange(getLandKey(), commits.getFirst().toChange(baseId)));
+    }
+    List<ChangesetId> landDrafts = drafts.listLandDrafts();
+    try {
+      return land(new LandRequest.OfDraft(getLandKey(), landDrafts.getLast()));
+    } catch (PitonException e) {
+      // After a transient error, a repeated push lands the same drafts.
+      if (!e.getCode().isTransient()) {
+        abandonDrafts(landDrafts, e);
+      }
+      throw e;
+    }
+  }
+
+  private LandResult.Landed land(LandRequest request) {
+    return switch (repository.land(caller, request)) {
+      case LandResult.Landed landed -> landed;
+      case LandResult.Conflict conflict -> throw createConflictError(conflict);
+      case LandResult.Unknown unknown ->
+          throw PitonException.unavailable(
+              "the outcome of the land is unknown (%s); push the same commit again to settle it"
+                  .formatted(unknown.reason()));
+    };
+  }
+
+  private void abandonDrafts(List<ChangesetId> drafts, PitonException refusal) {
+    try {
+      for (ChangesetId draft : drafts.reversed()) {
+        RequestContext.getCurrent().restartDeadline();
+        repository.getDrafts().updateDrafts(caller, new DraftUpdate.Abandon(draft));
+      }
+    } catch (PitonException e) {
+      refusal.addSuppressed(e);
+    }
+  }
+
+  /** A commit without a parent can only begin main. */
+  private void checkRelated() {
+    if (stack.base().changeset().equals(Changeset.GENESIS_ID)
+        && repository.readMain().sequence() > 0) {
+      throw PushedStack.createUnknownBaseError(stack.commits().getFirst().id());
+    }
+  }
+
+  private LandResult.@Nullable Landed findEarlierLand() {
+    return KeyLookups.FIND_LAND.call(repository, caller, getLandKey()).orElse(null);
+  }
+
+  private String getLandKey() {
+    return "git-push:" + stack.tip();
+  }
+
+  private static PitonException createConflictError(LandResult.Conflict conflict) {
+    int omittedCount = conflict.paths().size() - MAX_LISTED_PATH_COUNT;
+    return new PitonException(
+        ErrorCode.CONFLICT,
+        "conflict; run git pull --rebase. Since the base, main has changed "
+            + conflict.paths().stream()
+                .limit(MAX_LISTED_PATH_COUNT)
+                .map(path -> PitonException.quoteValue(path.toString()))
+                .collect(Collectors.joining(", "))
+            + (omittedCount > 0 ? " and " + omittedCount + " more paths" : ""));
+  }
+}
