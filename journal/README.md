@@ -131,6 +131,7 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 - [A search that can stop inside a line](grep-engine.md)
 - [The Git mirror, and imports beside lands](git-mirror.md)
 - [One Git id for each changeset](git-ids.md)
+- [Serving Git's fetch](git-fetch.md)
 
 ## The simulator
 

@@ -52,6 +52,13 @@ The importer archives after it has landed, because only then can a store say whi
 On pytest (7,979 first-parent commits of 18,233), a clone had the source's 116,219 objects and its tip id. The import took 29 s, against 23 s in 0.6.0 (one run each, load 30 to 50).
 After an upgrade from 0.6.0, the backfill and the anchor took 24 s, and 220 later lands had equal ids in the mirror and the remote.
 
+## Cost
+
+On 300,000 files at 50 lands a second of 9 files each, with one store and a load average of 78: the thread took 2.4 ms of CPU for each land. A `show` right after the land, which
+waits for the id, took 3.7 ms (p99 14.9), and the next one 1.2 ms (8.5). So a store derives about 400 such lands a second; above that, Git clients get refusals until it catches up.
+
+`show` must work from the caches in an outage, so it waits 3 s for the id, and then 0.25 s for as long as lookups fail.
+
 ## Open
 
 - No store compares its ids with its peers'. `piton verify` checks the archive's blobs, but does not derive the column again.
