@@ -107,6 +107,7 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 - [Reading from the host's socket on the calling thread](host-socket.md)
 - [What a workspace records](workspace-state.md)
 - [A checkout into an existing workspace](workspace-reuse.md)
+- [Workspaces of 300,000 files](large-workspaces.md)
 - [A commit deletes only what the user deleted](missing-files.md)
 - [`--idempotency-key`](idempotency-key.md)
 - [The user's Git configuration](git-settings.md)

@@ -20,11 +20,10 @@ import dev.piton.workspace.gitconfig.GitSettings;
 import dev.piton.workspace.scan.GitConversions;
 import dev.piton.workspace.scan.LocalChange;
 import dev.piton.workspace.scan.LocalFiles;
-import dev.piton.workspace.scan.LocalRenames;
-import dev.piton.workspace.scan.MaskedPaths;
 import dev.piton.workspace.scan.MissingFiles;
 import dev.piton.workspace.scan.MovedMarks;
 import dev.piton.workspace.scan.ScanResult;
+import dev.piton.workspace.scan.StatusBuilder;
 import dev.piton.workspace.scan.WorkspaceScanner;
 import dev.piton.workspace.scan.WorkspaceStatus;
 import dev.piton.workspace.state.Base;
@@ -49,7 +48,6 @@ import dev.piton.workspace.update.UpdateResult;
 import dev.piton.workspace.update.Updater;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -334,40 +332,10 @@ public final class Workspace implements AutoCloseable {
     if (!paths.contains(RepositoryPath.ROOT)) {
       recordPossibleMoves(() -> wholeScan);
     }
-    try (LocalFiles files = openLocalFiles();
-        MissingFiles missingFiles = new MissingFiles(locked, state, repository)) {
-      Map<RepositoryPath, MaskedPaths.Mask> masks =
-          MaskedPaths.findMasks(files, wholeScan.changes());
-      for (RepositoryPath path : PathMarks.CONFIRMED.readPaths(locked)) {
-        masks.computeIfPresent(path, (_, mask) -> mask.isSpecial() ? mask : null);
-      }
-      Set<RepositoryPath> missingAttributeFiles = new HashSet<>();
-      List<LocalChange> changes = new ArrayList<>();
-      for (LocalChange change : wholeScan.changes()) {
-        boolean isMasked = masks.containsKey(change.path());
-        if ((isMasked || change.mode() == null) && GitConversions.isAttributeFile(change.path())) {
-          missingAttributeFiles.add(change.path());
-        }
-        if (!isMasked) {
-          changes.add(change);
-        }
-      }
-      ScanResult scan = wholeScan.withChanges(changes).selectPaths(paths);
-      Map<RepositoryPath, LocalChange> renameSources =
-          LocalRenames.detectRenames(scan.changes(), files, repository);
-      Map<RepositoryPath, RepositoryPath> moves =
-          missingFiles.findMoves(wholeScan, scan.changes(), renameSources);
-      lastStatus =
-          new WorkspaceStatus(
-                  scan,
-                  renameSources,
-                  listUnresolvedPaths(scan, moves.keySet()),
-                  moves,
-                  masks,
-                  missingAttributeFiles)
-              .inheritModes(locked.getExecutableBit());
-      return lastStatus;
-    }
+    lastStatus =
+        StatusBuilder.buildStatus(
+            locked, state, repository, wholeScan, paths, this::listUnresolvedPaths);
+    return lastStatus;
   }
 
   private List<RepositoryPath> listUnresolvedPaths(
