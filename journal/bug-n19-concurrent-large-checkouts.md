@@ -15,7 +15,8 @@ Jobs held a part and waited for the rest until their deadline. A job that waited
   outlasts a long queue, but still fails within 8 s of an outage. A fixed longer timeout would do neither.
 - **Size** counts 4 KiB for each file, so a job of many small files also leaves the class of small jobs.
 - **A reused workspace** reserves the memory of its lists before its scan, and not in the middle.
-- **The log.** The response's status is sent before the outcome is known, so the command reports its failure to the request.
+- **The log.** The response's status is sent before the outcome is known, so the command reports its failure to the request. The job now also reads
+  the end of the response before it exits: without that, 18 of 32 successful jobs were logged as aborted, and with it none. A 0.6.0 launcher can still be.
 
 **Tests.** `DownloadTest.largeCheckoutNeedsNoMoreThanItsReservation` and `correctsAnIndexThatWasAlreadyWritten`, `WaitingInTurnTest`,
 `HostedJobTest.requestLogHasTheFailureOfAJob`. `piton sim bench --sections workspaces` runs the 32 jobs.

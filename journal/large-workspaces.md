@@ -59,6 +59,10 @@ returned an incomplete original to its path; that was possible in 0.6.0 too.
 I guessed that the round trip of each 256 KiB was the cost. Reading three parts ahead with a larger socket buffer gave 2.7 to 4.9 s, no clear gain, and was
 dropped. Next: fewer passes over the index, which checksums for each block and a table of directory offsets would allow.
 
+**At 30,000 files both ways miss.** `piton sim bench --sections workspaces`, medians of 5 at a load average of 70 to 90, on a host that had just started: atomic 1,106 ms, `--in-place` 541,
+Git 340. Before, on ext4, it was 3,360 against 402. The in-place protocol makes several round trips for each changed file, which I suspect but have not profiled. In that run `status` took 48 ms
+against Git's 97, `commit` 129 against 199, and `land` 206 against 218; `git commit -a`, which looks for no new file, took 73 to 102.
+
 ## A large checkout
 
 The host decompressed on the thread that sends, which was over half of that thread's time. `PieceDecoder` moves that to other threads, and the job uses longer batches on up to 16.
