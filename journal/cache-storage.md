@@ -42,3 +42,55 @@ None of the rejected ones was built. Their costs follow from the table above.
 | `mmap` | A fault on a hung disk blocks a thread that the JVM cannot bring to a safepoint, and so the whole node |
 | `sendfile` | The JDK has no kernel TLS |
 | **Append-only segments of wire frames in walk order, with an index outside the heap** | Chosen |
+
+The JDK's TLS socket later sent 500 KB in 0.25 to 0.4 ms, so the first two floors are about half of what the table says.
+
+## Design
+
+[The manual](../docs/caches.md#disk) has the format. The reasons:
+
+- **Extents are index entries, not copies.** Every tree whose subtree is small and contiguous gets a second entry that spans it, so nested extents share their bytes, and each object in
+  one can still be read alone. After a land, the unchanged subtrees beside the changed path remain extents.
+- **The checksum is in the index,** so the file holds nothing but frames, and a copy by eviction cannot hide damage. It is computed from verified bytes. CRC32C lets random damage pass once in
+  4 billion times; every tier below verifies SHA-256 again, but a host's own jobs rely on the CRC, as they do on the host's memory.
+- **`RWF_NOWAIT`** tells a read that the page cache serves from one that may hang, which [bug C7](bug-c7-hung-cache-disk.md) could not. The buffer is outside the heap: a critical downcall into
+  a heap array would save a copy, but a call that blocks after all would stop every safepoint.
+- **The index is saved after the frames are synced.** Checksums alone would give no wrong byte, but after a power loss the warmer would believe in objects that it does not have.
+- **CLOCK over segments.** The old rule, to rewrite a hit in the oldest quarter, forgets whatever is not read during that quarter. A segment that is mostly used is not copied but moved in the order.
+- **Redaction later.** An extent hides its blobs from a check by id. Denying a blob must therefore drop the extents too: changing the constant in `LogKey` does so for all, and the compactor rebuilds them. Frames name
+  their objects, so a scan finds the segments to drop. A new kind of object needs only a tag.
+
+## What each change gained
+
+300,000 files; 1 GiB heaps; fetches of about 500 KB per region CPU second. The load average was 20 to 130, which moves these figures by up to a factor of two.
+
+| Version | From the device | KB read from it | From the page cache | Method |
+|---|---|---|---|---|
+| 0.6.0, whose heap held about two thirds of these jobs | 143; 143 | 151 | 160; 242 | `sim bench`, 400 to 700 fetches/s |
+| Segments, with the kernel's read-ahead | 317 | 1,704 | 468 | The same, at a load of 110 |
+| `FADV_RANDOM`, and 64 KiB ahead, doubling | 501 to 530 | 640 | 1,050 to 1,176 | A client that verifies nothing, 1,000 to 5,000 fetches/s |
+| The walk's next ranges in one hand-off | 819 to 847 | 428 | 1,075 to 1,155 | The same |
+| The same | 639; 562 | 456 | 805; 733 | `sim bench` |
+| The same on an idle machine, whose TLS floor was 1,477 and 1,873 instead of 3,300 to 4,500 | 248; 426 | 452 | 546; 574 | `sim bench --duration 6`, another seed |
+
+**The required 700 from the device is missed in the benchmark.** It is reached only at several thousand fetches a second. The probable cause, not profiled, is that requests then share thread wake-ups, and that the compilers have finished.
+
+In the profile from the page cache, copies in the JVM are 17%, the copy from the page cache 9%, AES-GCM 9%, the rest of the kernel 19%, and index lookups 4%.
+Next: read into the response's buffer, which saves two of the four copies, and write more than 64 KiB for each wait on Jetty.
+
+## An aged cache
+
+| After a day of lands | From the device | From the page cache | 50 hot jobs |
+|---|---|---|---|
+| 0.6.0 | 90; 87 | 158; 131 | 364; 707 |
+| Now | 425; 242 | 628; 517 | 794; 714 |
+| Now, on the idle machine | 252; 273 | 459; 488 | 613; 614 |
+
+The first column includes the compactor's CPU, since only a fetch triggers it, and at 16 MB/s it needs longer than that measurement. Compacting after each land would spare the first reader, but rewrites about 130 KB for each
+changed directory, 20 MB/s at the peak rate, mostly for versions that the next land replaces. The next step is to do so for directories that have been unchanged for a minute.
+
+## Wrong guesses
+
+- **That the kernel's read-ahead would do.** It cost nothing in the microbenchmark, whose reads were isolated. A fetch makes a few adjacent reads, which the kernel takes for a scan, up to this machine's 8 MiB.
+- **That an index block's CRC was enough.** A property test copied one segment's index over another's, which then hid the intact entries. The checksum now includes the segment's number.
+- **That the newest copy of an object could always win.** If a draft's extent is newer and is evicted, the tip's extent still has the blob, but no entry finds it. Eviction now points such entries back.
