@@ -13,7 +13,8 @@ Jobs held a part and waited for the rest until their deadline. A job that waited
 
 - **Waiting.** A large job sends heartbeats while it waits for a slot or for memory. Its deadline follows the last progress of any large response, so it
   outlasts a long queue, but still fails within 8 s of an outage. A fixed longer timeout would do neither.
-- **Size** counts 4 KiB for each file, so a job of many small files also leaves the class of small jobs.
+- **Size** counts 16 KiB for each file, so a job of many small files also leaves the class of small jobs. With 4 KiB, 32 jobs of 2,900 files stayed in it and held all its memory.
+  A job of 300 files that started with them took 0.28 to 5.1 s, median 1.07, and now 0.28 to 1.25 s, median 0.36. Those are 5 runs each at a load average near 200, so they show only the direction.
 - **A reused workspace** reserves the memory of its lists before its scan, and not in the middle.
 - **The log.** The response's status is sent before the outcome is known, so the command reports its failure to the request. The job now also reads
   the end of the response before it exits: without that, 18 of 32 successful jobs were logged as aborted, and with it none. A 0.6.0 launcher can still be.

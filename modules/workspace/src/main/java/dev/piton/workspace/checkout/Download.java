@@ -53,8 +53,10 @@ public final class Download implements AutoCloseable {
   /** A speculative walk that has received more files continues, whatever its size. */
   private static final int MAX_DISCARDED_FILE_COUNT = 500;
 
-  /** Creating a file takes about as long as sending this much. */
-  private static final long FILE_WEIGHT_BYTES = 4 << 10;
+  /**
+   * Makes a job of about 1,500 files a large response, which holds nothing that small jobs need.
+   */
+  private static final long FILE_WEIGHT_BYTES = 16 << 10;
 
   private static final int MAX_RETAINED_BYTES = 2 << 20;
 
