@@ -26,6 +26,7 @@ import java.util.function.Consumer;
 public final class MountBenchmark {
   private static final List<String> SHAPE =
       List.of("--stores=1", "--centrals=1", "--regions=1", "--region-caches=1", "--hosts=1");
+  private static final int START_SAMPLE_COUNT = 200;
   private static final int MAX_LONG_SAMPLE_COUNT = 5;
   private static final int MAX_COLD_SAMPLE_COUNT = 3;
   private static final int SMALL_JOB_FILE_COUNT = 300;
@@ -129,7 +130,7 @@ public final class MountBenchmark {
         "cat", () -> jobs.runScript("exec \"$PITON\" cat " + file + " --rev $TIP").durationNanos());
     runs.put("empty_container", () -> jobs.runScript("exec true").durationNanos());
     comparisons.add(
-        TimedRun.compareRuns("mount_usable", runs, options.sampleCount(), jobs.getFiles().size()));
+        TimedRun.compareRuns("mount_usable", runs, START_SAMPLE_COUNT, jobs.getFiles().size()));
   }
 
   private void compareWholeJobs(String name, String reader, Preparation preparation)
