@@ -44,6 +44,12 @@ For the thin link, the leader's commits could be reported as progress through ev
 
 Not done: log entries still cross once for each store, because relaying them would change Raft's replication. Two emptied stores of one region both copy from the leader (648 MB). A region with one central cache takes its second feed from another region.
 
+## A deeper pipeline of lands: tried, not kept yet
+
+The sequencer has 3 batches in flight, so at 80 ms a land waits up to 27 ms for a slot. A trial set that depth to the round trip divided by 7 ms, between 3 and 12. At 50 merges/s in the simulator, the
+median merge took 96 ms in the leader's region and 176 elsewhere (load average 69), against 103 and 184 (load average 63). Of three alternating pairs at load averages up to 236, two were better and one was much worse, in
+checkouts too, so the tail could not be judged. More entries in flight also make it likelier that the successor of a leader that hears nothing lacks one. Repeat the faults above on a quiet machine before adopting it.
+
 ## A host and a cache that was slow a moment ago
 
 A host probes its second cache once a second, and judges it by the third highest of eight probes. So for 6 s after a fault that cache looked as slow as the first had just become. Now a probe that is clearly faster than the
