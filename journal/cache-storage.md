@@ -66,7 +66,7 @@ The JDK's TLS socket later sent 500 KB in 0.25 to 0.4 ms, so the first two floor
 
 | Version | From the device | KB read from it | From the page cache | Method |
 |---|---|---|---|---|
-| 0.6.0, whose heap held about two thirds of these jobs | 143; 143 | 151 | 160; 242 | `sim bench`, 400 to 700 fetches/s |
+| 0.6.0, whose heap still served part of these jobs | 143; 143 | 151 | 160; 242 | `sim bench`, 400 to 700 fetches/s |
 | Segments, with the kernel's read-ahead | 317 | 1,704 | 468 | The same, at a load of 110 |
 | `FADV_RANDOM`, and 64 KiB ahead, doubling | 501 to 530 | 640 | 1,050 to 1,176 | A client that verifies nothing, 1,000 to 5,000 fetches/s |
 | The walk's next ranges in one hand-off | 819 to 847 | 428 | 1,075 to 1,155 | The same |
