@@ -57,6 +57,7 @@ The JDK's TLS socket later sent 500 KB in 0.25 to 0.4 ms, so the first two floor
   a heap array would save a copy, but a call that blocks after all would stop every safepoint.
 - **The index is saved after the frames are synced.** Checksums alone would give no wrong byte, but after a power loss the warmer would believe in objects that it does not have.
 - **CLOCK over segments.** The old rule, to rewrite a hit in the oldest quarter, forgets whatever is not read during that quarter. A segment that is mostly used is not copied but moved in the order.
+- **The index at the real size.** 4 million entries load in 2.9 CPU seconds on a heap of 64 MiB. A segment ends at 65,536 entries, since a start and an eviction hold those of one in the heap.
 - **Redaction later.** An extent hides its blobs from a check by id. Denying a blob must therefore drop the extents too: changing the constant in `LogKey` does so for all, and the compactor rebuilds them. Frames name
   their objects, so a scan finds the segments to drop. A new kind of object needs only a tag.
 
@@ -70,7 +71,7 @@ The JDK's TLS socket later sent 500 KB in 0.25 to 0.4 ms, so the first two floor
 | Segments, with the kernel's read-ahead | 317 | 1,704 | 468 | The same, at a load of 110 |
 | `FADV_RANDOM`, and 64 KiB ahead, doubling | 501 to 530 | 640 | 1,050 to 1,176 | A client that verifies nothing, 1,000 to 5,000 fetches/s |
 | The walk's next ranges in one hand-off | 819 to 847 | 428 | 1,075 to 1,155 | The same |
-| The same | 639; 562 | 456 | 805; 733 | `sim bench` |
+| The same | 639; 562; 419 at a load of 230 | 456 | 805; 733; 465 | `sim bench` |
 | The same on an idle machine, whose TLS floor was 1,477 and 1,873 instead of 3,300 to 4,500 | 248; 426 | 452 | 546; 574 | `sim bench --duration 6`, another seed |
 
 **The required 700 from the device is missed in the benchmark.** It is reached only at several thousand fetches a second. The probable cause, not profiled, is that requests then share thread wake-ups, and that the compilers have finished.

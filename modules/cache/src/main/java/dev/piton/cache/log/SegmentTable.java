@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 final class SegmentTable {
   private static final Pattern FILE_NAME = Pattern.compile("([1-9]\\d{0,8})\\.(frames|index)");
 
+  /** A start and an eviction hold the entries of one segment in the heap, 10 MB of them. */
+  static final int MAX_SEGMENT_ENTRY_COUNT = 65_536;
+
   /** A run that ends at {@code endOffset} of its segment. */
   record Write(Segment segment, byte[] bytes, List<LogEntry> entries, int endOffset) {
     /** Returns the heap that the queue holds for this. */
@@ -106,7 +109,9 @@ final class SegmentTable {
   /** The run is readable when this returns. */
   synchronized void appendRun(Run run) {
     Segment segment = head;
-    if (segment == null || segment.sizeBytes >= segmentBytes) {
+    if (segment == null
+        || segment.sizeBytes >= segmentBytes
+        || segment.entryCount >= MAX_SEGMENT_ENTRY_COUNT) {
       if (segment != null) {
         evictionOrder.add(segment);
       }

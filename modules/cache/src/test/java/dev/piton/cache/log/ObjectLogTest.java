@@ -96,6 +96,17 @@ class ObjectLogTest {
   }
 
   @Test
+  void segmentOfSmallObjectsEndsAtItsEntryLimit() throws IOException {
+    try (ObjectLog log = new ObjectLog(directory, 1L << 40, 1L << 30)) {
+      for (int index = 0; index <= SegmentTable.MAX_SEGMENT_ENTRY_COUNT; index++) {
+        appendBlob(log, 8);
+      }
+    }
+
+    assertThat(listFiles(Segment.SUFFIX)).hasSize(2);
+  }
+
+  @Test
   void evictsWhenItsIndexIsFull() {
     try (ObjectLog log = new ObjectLog(directory, 1 << 20, 1000 * LogIndex.BYTES_PER_ENTRY)) {
       StoredObject first = appendBlob(log, 100);
