@@ -27,12 +27,14 @@ scripts of known bugs followed. Those scripts could never fail the run. No test 
 | System tests | 59 | 687 | The same |
 | All | | 746 | |
 
-That is one run on 32 cores, which other builds shared at a load average of up to 102. Nothing timed out, so the fear above was unfounded. The system tests are the critical path: their classes
+That is one run on 32 cores, which other builds shared at a load average of up to 102. Nothing timed out. The system tests are the critical path: their classes
 sum to 3,280 s on 6 JVMs, and the longest takes 309 s. They now get 8 JVMs.
 
 - **One reactor with `--threads`** was the obvious form, but Maven orders tests as it orders compilation. The system tests would still have waited for the chain from `model` to `cli`.
 - **`surefire:test` alone** cannot resolve the other modules: Maven 3.8 offers a module's classes only after that session has run its `compile` phase.
 - Packaging first followed the lint in the same copy. On an overloaded machine the lint took 981 s and that pair became the critical path, so each has its own copy.
+- **Sharing every core** failed at a load average of 220 to 290: leaders of in-process Raft tests stepped down, and two tests without any network timed out. `nice` did not help. Each node calls `setsid`, and Linux's
+  autogroups share the CPU among sessions first, so 18 test JVMs together weighed as much as one node. The system tests now leave a quarter of the cores free, and two modules run at a time.
 - Below 8 cores the phases run in turn.
 
 The time that this freed goes to `RollingUpgradeTest`, the first test that can fail with two releases running. Building 0.6.0 for it takes 15 s beside the other phases.

@@ -10,11 +10,6 @@
   <artifactId>piton-system-tests</artifactId>
   <description>Tests of the distribution against multi-process clusters, and the module dependency rules.</description>
 
-  <properties>
-    <!-- These tests mostly wait for timeouts and starting nodes. -->
-    <forkCount>0.25C</forkCount>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>dev.piton</groupId>
