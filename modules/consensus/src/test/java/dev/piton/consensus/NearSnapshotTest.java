@@ -30,11 +30,12 @@ class NearSnapshotTest {
       cluster.stopNode(empty);
       empty.wipeDisk();
       for (int index = 0; index < VALUE_COUNT; index++) {
+        long previousIndex = leader.log.getStatus().commitIndex();
         cluster.commitValue(index + "x".repeat(VALUE_BYTES));
-        waitUntil(
-            "a snapshot",
-            () ->
-                leader.log.getStatus().commitIndex() - leader.log.getStatus().snapshotIndex() < 3);
+        // Two values reach the threshold. An election's entries have indexes too, but no bytes.
+        if (index % 2 == 1) {
+          waitUntil("a snapshot", () -> leader.log.getStatus().snapshotIndex() >= previousIndex);
+        }
       }
       cluster.getLink(leader, empty).delayMillis = 100;
       cluster.getLink(empty, leader).delayMillis = 100;
