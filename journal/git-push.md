@@ -23,3 +23,27 @@ exactly the pushed tree, once, from a pack that nobody has checked.
   that commit, its author would believe it open while the other version lands. It is now refused, and names the replacement.
 - The sampled `.have` lines were expected to keep a push under 10 KB, 70 commits behind. It took 15 KB: the samples are multiples
   of powers of two, so that all clients ask for the same ones, and the nearest was 39 commits below the base.
+- A move of 13,544 files, 2,000 of them edited, was refused after 11 s: "the comparison memory is in use", on an idle host. A write
+  above its budget takes the excess from the other budgets, so the rename search probably waited for the push's own memory. A push of over
+  16 MiB, or one that finds the budget in use, now pairs only equal files. A move of 2,000 edited files with 81 MB then landed.
+
+## Measurements
+
+Git 2.39 through a host cache, with three stores on one machine, at a load average of 60 to 230 on 32 cores. They are single runs
+without a peer, so they show only orders of magnitude. The repository has 29,857 files, and the clone has depth 1.
+
+| Push | Seconds |
+|---|---|
+| One file, to main; five runs | 0.41, then 0.10 to 0.15 |
+| 100 commits for review; the same again; then to main | 3.4; 1.3; 1.1 |
+| 5,000 edited files | 6.3 |
+| A move of 13,544 files | 3.8 |
+
+A stack costs a key lookup, a staged draft and a listed draft for each commit, in sequence. Across regions that will dominate; a
+request that lists a whole stack would remove it, and make the push atomic.
+
+Six concurrent pushes of 100 MiB to a host with a write budget of 64 MiB: one succeeded, five got an overload that Git printed, and a
+repeat printed the same draft.
+
+Four clients pushed random trees with escaped names for 45 s, each push twice at once to random nodes, for review, amended and to main, while
+the leader was killed three times. All 305 commits were on main exactly once, each push's tree was main's, and no draft stayed open.

@@ -2,20 +2,24 @@ package dev.piton.remote;
 
 import static dev.piton.api.FileEdit.writeText;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piton.api.Blobs;
 import dev.piton.api.Caller;
+import dev.piton.api.Deadline;
 import dev.piton.api.DraftEntry;
 import dev.piton.api.DraftQuery;
 import dev.piton.api.DraftState;
 import dev.piton.api.DraftUpdate;
 import dev.piton.api.FileEdit;
 import dev.piton.api.GitObject;
+import dev.piton.api.RequestContext;
 import dev.piton.api.Scope;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
+import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.git.GitCommitHeader;
 import java.nio.file.Files;
@@ -137,6 +141,38 @@ class PushTest extends RemoteFixture {
     assertRefused("-f " + LAND, "conflict; run git pull --rebase");
     assertRefused(LAND, "\"d/a\"");
     assertThat(parseDrafts(push(REVIEW))).hasSize(commitCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void similarFileIsARenameUnlessTheComparisonLacksMemory(boolean hasMemory) throws Exception {
+    String text = IntStream.range(0, 50).mapToObj(_ -> createText(20) + "\n").collect(joining());
+    repository.landFiles(writeText("d/similar", text));
+    cloneRepository("", "repo.git");
+    runGit("-C a mv d moved");
+    commitFile("moved/similar", text + "edit\n", "Move\n");
+    requestContext =
+        new RequestContext() {
+          @Override
+          public Deadline getDeadline() {
+            return Deadline.after(TIMEOUT);
+          }
+
+          @Override
+          public Reservation reserveComparisonMemory(long contentBytes) {
+            if (!hasMemory) {
+              throw PitonException.overloaded("the comparison memory is in use");
+            }
+            return () -> {};
+          }
+        };
+
+    Changeset draft = repository.readChangeset(parseDrafts(push(REVIEW)).getFirst());
+
+    assertThat(draft.files().iterateFiles(repository::readObject))
+        .toIterable()
+        .filteredOn(file -> file.copySource() != null)
+        .hasSize(hasMemory ? 3 : 2);
   }
 
   @Test

@@ -8,6 +8,7 @@ import com.sun.net.httpserver.HttpServer;
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
 import dev.piton.api.FileEdit;
+import dev.piton.api.RequestContext;
 import dev.piton.git.GitImporter;
 import dev.piton.git.ImportProgress;
 import dev.piton.model.ChangesetId;
@@ -50,6 +51,7 @@ abstract class RemoteFixture {
   final AtomicLong sentBytes = new AtomicLong();
   final AtomicLong receivedBytes = new AtomicLong();
   volatile Caller caller = InMemoryRepository.ADMIN;
+  volatile RequestContext requestContext = RequestContext.getCurrent();
   volatile boolean compresses;
   int protocolVersion = 2;
   private HttpServer server;
@@ -157,7 +159,9 @@ abstract class RemoteFixture {
         } else {
           byte[] request = exchange.getRequestBody().readAllBytes();
           receivedBytes.addAndGet(request.length);
-          remote.serveReceivePack(url, caller, new ByteArrayInputStream(request), body);
+          ScopedValue.where(RequestContext.CURRENT, requestContext)
+              .call(() ->
+                  remote.serveReceivePack(url, caller, new ByteArrayInputStream(request), body));
         }
       } else if (exchange.getRequestMethod().equals("GET")) {
         String service = exchange.getRequestURI().getQuery().substring("service=".length());

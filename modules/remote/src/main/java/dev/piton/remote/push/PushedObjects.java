@@ -2,15 +2,16 @@ package dev.piton.remote.push;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.piton.api.Blobs;
 import dev.piton.api.GitObject;
 import dev.piton.api.RequestContext;
 import dev.piton.model.CorruptDataException;
 import dev.piton.model.FileMode;
 import dev.piton.model.PitonException;
+import dev.piton.model.TreeValue;
 import dev.piton.model.git.GitId;
 import dev.piton.model.git.GitTreeEntry;
 import dev.piton.model.git.GitType;
+import dev.piton.query.read.BlobPrefetcher;
 import dev.piton.remote.pack.GitObjects;
 import dev.piton.remote.pack.GitTree;
 import dev.piton.remote.pack.TreeRef;
@@ -20,10 +21,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The trees and blobs of a push: from its pack, or else from the repository. Not thread-safe. */
 final class PushedObjects {
-  private static final int ENTRY_HEAP_BYTES = 400;
+  private static final int ENTRY_HEAP_BYTES = 200;
   private static final int MIN_ENTRY_BYTES = 28;
 
   private final ReceivedPack pack;
@@ -40,6 +43,10 @@ final class PushedObjects {
     if (base.tree() != null) {
       treeRefs.put(base.tree().id(), base.tree());
     }
+  }
+
+  static boolean hasBlob(GitTreeEntry file) {
+    return file.mode() != FileMode.SUBMODULE;
   }
 
   /** Loads {@code ids} for {@link #getEntries}, in a few round trips. */
@@ -113,11 +120,27 @@ final class PushedObjects {
         : getBlob(id).getHeldBytes();
   }
 
-  byte[] readBlob(GitId id) {
-    RequestContext.getCurrent().restartDeadline();
-    return getBlob(id) instanceof GitObject.Stored stored
-        ? Blobs.readBytes(objects.getRepository(), stored.content())
-        : ((GitObject.Inline) getBlob(id)).content();
+  /** Returns the content of a blob that is not {@link GitObject.Stored}. */
+  byte[] getInlineContent(GitId id) {
+    return ((GitObject.Inline) getBlob(id)).content();
+  }
+
+  /** Returns a reader for the blobs of {@code order}, which may skip some of them. */
+  Function<GitId, byte[]> openReader(List<GitId> order) {
+    BlobPrefetcher prefetcher =
+        new BlobPrefetcher(
+            objects.getRepository(),
+            order.stream()
+                .<@Nullable TreeValue>map(id ->
+                    getBlob(id) instanceof GitObject.Stored stored
+                        ? new TreeValue.File(FileMode.FILE, stored.content())
+                        : null));
+    return id -> {
+      RequestContext.getCurrent().restartDeadline();
+      return getBlob(id) instanceof GitObject.Stored stored
+          ? prefetcher.readBytes(stored.content())
+          : getInlineContent(id);
+    };
   }
 
   private static List<GitTreeEntry> parseTree(GitId id, byte[] content) {

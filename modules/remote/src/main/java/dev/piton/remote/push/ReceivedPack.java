@@ -66,6 +66,10 @@ public final class ReceivedPack {
     return pack;
   }
 
+  long getInflatedBytes() {
+    return inflatedBytes;
+  }
+
   /** Returns null unless the pack has an object of {@code type} with {@code id}. */
   byte @Nullable [] findContent(GitId id, GitType type) {
     Entry entry = entries.get(id);

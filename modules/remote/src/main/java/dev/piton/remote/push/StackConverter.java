@@ -10,7 +10,6 @@ import dev.piton.git.CommitText;
 import dev.piton.model.BlobId;
 import dev.piton.model.BlobWriter;
 import dev.piton.model.Digest;
-import dev.piton.model.FileMode;
 import dev.piton.model.GitCommitId;
 import dev.piton.model.Limits;
 import dev.piton.model.PitonException;
@@ -20,7 +19,6 @@ import dev.piton.model.git.ChangesetTrailer;
 import dev.piton.model.git.GitId;
 import dev.piton.model.git.GitTreeEntry;
 import dev.piton.model.git.TrailerBlock;
-import dev.piton.query.rename.RenameDetector;
 import dev.piton.remote.pack.GitObjects;
 import dev.piton.remote.push.PushedTreeDiff.Difference;
 import java.io.ByteArrayInputStream;
@@ -28,7 +26,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -51,6 +48,7 @@ final class StackConverter {
   private final PushedStack stack;
   private final PushedObjects objects;
   private final PushedTreeDiff diff;
+  private final PushedRenames renames;
   private final Map<GitId, BlobId> uploadIds = new HashMap<>();
   private long inlineBytes;
 
@@ -59,6 +57,7 @@ final class StackConverter {
     this.stack = stack;
     this.objects = new PushedObjects(pack, gitObjects, stack.base());
     this.diff = new PushedTreeDiff(objects);
+    this.renames = new PushedRenames(objects, pack.getInflatedBytes());
   }
 
   /** Writes nothing. {@code scopeCheck} throws for a path that the caller may not change. */
@@ -88,7 +87,8 @@ final class StackConverter {
     List<StoredObject> batch = new ArrayList<>();
     long batchBytes = 0;
     for (Map.Entry<GitId, BlobId> upload : uploadIds.entrySet()) {
-      byte[] content = objects.readBlob(upload.getKey());
+      context.restartDeadline();
+      byte[] content = objects.getInlineContent(upload.getKey());
       if (content.length > Limits.MAX_OBJECT_BYTES) {
         BlobUploads.putBlob(
             repository, caller, upload.getValue(), () -> new ByteArrayInputStream(content));
@@ -127,12 +127,12 @@ final class StackConverter {
     objects.loadBlobs(
         differences.stream()
             .<GitId>mapMulti((difference, sink) -> {
-              if (difference.newFile() != null && hasBlob(difference.newFile())) {
+              if (difference.newFile() != null && PushedObjects.hasBlob(difference.newFile())) {
                 sink.accept(difference.newFile().id());
               }
             })
             .toList());
-    Map<RepositoryPath, RepositoryPath> sources = findRenameSources(differences);
+    Map<RepositoryPath, RepositoryPath> sources = renames.findSources(differences);
     // An amended or cherry-picked commit still names the changeset of its original.
     String message = ChangesetTrailer.removeTrailer(text.message());
     ConvertedCommit converted =
@@ -155,55 +155,19 @@ final class StackConverter {
   }
 
   private FileEdit.Content convertContent(GitTreeEntry file) {
-    if (!hasBlob(file)) {
+    if (!PushedObjects.hasBlob(file)) {
       return new FileEdit.Submodule(new GitCommitId(file.id().toString()));
     }
     if (objects.getBlob(file.id()) instanceof GitObject.Stored stored) {
       return new FileEdit.Uploaded(stored.content().id());
     }
-    byte[] content = objects.readBlob(file.id());
+    byte[] content = objects.getInlineContent(file.id());
     if (inlineBytes + content.length <= MAX_INLINE_BYTES) {
       inlineBytes += content.length;
       return new FileEdit.Inline(content);
     }
     return new FileEdit.Uploaded(
         uploadIds.computeIfAbsent(file.id(), _ -> new BlobId(Digest.compute(content))));
-  }
-
-  /** Returns the path from which blame continues, by added path, as an import does. */
-  private Map<RepositoryPath, RepositoryPath> findRenameSources(List<Difference> differences) {
-    Map<RepositoryPath, GitTreeEntry> deleted = new LinkedHashMap<>();
-    Map<RepositoryPath, GitTreeEntry> added = new LinkedHashMap<>();
-    for (Difference difference : differences) {
-      GitTreeEntry oldFile = difference.oldFile();
-      GitTreeEntry newFile = difference.newFile();
-      if (newFile == null && oldFile != null && hasBlob(oldFile)) {
-        deleted.put(difference.path(), oldFile);
-      } else if (oldFile == null && newFile != null && hasBlob(newFile)) {
-        added.put(difference.path(), newFile);
-      }
-    }
-    if (deleted.isEmpty() || added.isEmpty()) {
-      return Map.of();
-    }
-    objects.loadBlobs(deleted.values().stream().map(GitTreeEntry::id).toList());
-    return RenameDetector.detectBlameSources(
-        describeFiles(deleted),
-        describeFiles(added),
-        _ -> file -> objects.readBlob((GitId) file.contentId()));
-  }
-
-  private List<RenameDetector.File> describeFiles(Map<RepositoryPath, GitTreeEntry> files) {
-    List<RenameDetector.File> descriptions = new ArrayList<>();
-    files.forEach((path, file) ->
-        descriptions.add(
-            new RenameDetector.File(
-                path, file.id(), objects.getBlobSize(file.id()), file.mode() == FileMode.SYMLINK)));
-    return descriptions;
-  }
-
-  private static boolean hasBlob(GitTreeEntry file) {
-    return file.mode() != FileMode.SUBMODULE;
   }
 
   private static @Nullable String findChangeId(String message) {
