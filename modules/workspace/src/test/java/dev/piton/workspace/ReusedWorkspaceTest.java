@@ -152,6 +152,22 @@ class ReusedWorkspaceTest extends WorkspaceFixture {
   }
 
   @Test
+  void cleanDiscardsAnEditWhoseFileIsLinkedInAStaleArea() throws IOException {
+    checkOut(FILES);
+    Path area = parent.resolve(".piton-staging-" + Files.getAttribute(parent, "unix:uid"), "stale");
+    Files.createLink(Files.createDirectories(area).resolve("a"), getRoot().resolve("app/deep/a"));
+    for (String path : List.of("app/deep/a", "app/deep/b", "app/deep/kept.o")) {
+      writeFile(path, "edited");
+    }
+    waitForClockTick(getRoot().resolve("app/deep/kept.o"));
+
+    checkOutKeepingIgnored(true);
+
+    assertThat(getRoot().resolve("app/deep/a")).hasContent("0");
+    assertThat(getRoot().resolve(".piton/saved")).doesNotExist();
+  }
+
+  @Test
   void fileWrittenIntoAnEmptyDirectoryAtAnyMomentIsNeverLost() throws IOException {
     repository.replaceFiles(Map.of("a", "file:0"));
     AtomicInteger remainingCallCount = new AtomicInteger(-1);

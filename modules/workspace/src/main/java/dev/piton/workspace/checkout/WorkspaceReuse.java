@@ -221,7 +221,6 @@ final class WorkspaceReuse {
     if (scope == null) {
       SpareRoot.disownSpare(workspace);
     }
-    StagingArea.removeStaleAreas(parent);
     try (StagingArea spare = openSpare(parent, name)) {
       if (spare != null || request.isInPlace() || !tryExchange(parent, name)) {
         changeInPlace(parent, name, spare);
