@@ -79,7 +79,7 @@ row, on cold nodes, had 147 against 215.
 
 ## Four leads of the model of 0.2.0
 
-These were settled by reading the checker and the code, not by reproducing them.
+These were settled by reading the checker and the code. [A later check](workspace-and-merge-check.md) reproduced them.
 
 | Lead | Explanation |
 |---|---|
