@@ -26,6 +26,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import dev.piton.api.git.GitArchive;
+import dev.piton.model.git.GitId;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -153,9 +155,22 @@ public final class GitExporter {
     if (parent == null) {
       return Start.ROOT;
     }
-    return imported != null
-        ? new Start(sequence, parent, findCarriedLands(base), List.of())
-        : new Start(sequence, parent, null, listExportedCommits(base));
+    if (imported == null) {
+      return new Start(sequence, parent, null, listExportedCommits(base));
+    }
+    Commit carried = findCarriedLands(base);
+    return new Start(
+        sequence, parent, carried == null || hasAllLands(parent, base) ? null : carried, List.of());
+  }
+
+  /**
+   * A commit that was imported from this cluster's mirror has the earlier lands already. Another
+   * commit for them would give every later one a different id than the Git remote does.
+   */
+  private boolean hasAllLands(GitCommitId commit, Changesets.Header header) throws IOException {
+    return Retries.sendRequest(() -> GitArchive.FIND_EXACT_COMMIT.call(repository, header.id()))
+        .filter(id -> id.equals(GitId.findValid(commit)))
+        .isPresent();
   }
 
   /** An imported commit's trailer may name a changeset of another cluster, or of a lost history. */

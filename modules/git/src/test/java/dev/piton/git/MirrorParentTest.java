@@ -161,6 +161,34 @@ class MirrorParentTest extends GitFixture {
     updateMirror();
   }
 
+  @Test
+  void mirrorKeepsTheIdsOfTheRemoteAfterARestore() throws Exception {
+    git.addCommits(formatFile("a", "1"));
+    importMain();
+    repository.landFiles(writeText("b", "2"));
+    updateMirror();
+    addLostCommit();
+    importMain();
+    assertThat(readTipCommit()).isEqualTo(git.runGit("rev-parse", "main"));
+    repository.landFiles(writeText("c", "3"));
+
+    updateMirror();
+
+    assertThat(git.runGit("rev-parse", "main")).isEqualTo(readTipCommit());
+  }
+
+  @Test
+  void carriesEarlierLandsOnceTheIdsAreSealed() throws Exception {
+    importAfterLand();
+    readTipCommit();
+
+    updateMirror();
+  }
+
+  private String readTipCommit() {
+    return repository.getGitIndex().readCommit(repository.readMain().changeset()).id().toString();
+  }
+
   /** An imported commit has each name unchanged, also one that an export gives to another path. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4})

@@ -105,6 +105,19 @@ public final class GitArchive {
           new Codec<>((id, encoder) -> encoder.writeDigest(id.digest()), Decoder::readChangesetId),
           new Codec<>((id, encoder) -> id.writeTo(encoder), GitId::readFrom));
 
+  /**
+   * Returns a changeset's commit id, if the ids are sealed and that commit has exactly the
+   * changeset's files.
+   */
+  public static final ServiceMethod<ChangesetId, Optional<GitId>> FIND_EXACT_COMMIT =
+      new ServiceMethod<>(
+          "git.find-exact-commit",
+          LOOKUP,
+          new Codec<>((id, encoder) -> encoder.writeDigest(id.digest()), Decoder::readChangesetId),
+          new Codec<>(
+              (id, encoder) -> encoder.writeOptional(id.orElse(null), GitId::writeTo),
+              decoder -> Optional.ofNullable(decoder.readOptional(GitId::readFrom))));
+
   /** Needs the admin scope. An id that is archived already keeps its entry. */
   public static final ServiceMethod<List<Entry>, Boolean> ADD_OBJECTS =
       new ServiceMethod<>("git.add-objects", WRITE, ENTRIES, Codec.NONE);

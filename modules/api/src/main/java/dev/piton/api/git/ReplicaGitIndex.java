@@ -70,6 +70,7 @@ public final class ReplicaGitIndex implements GitIndex {
     GitIndexService.addHandlers(registry, this);
     registry.addHandler(GitArchive.LIST_MISSING, (_, query) -> listMissing(query));
     registry.addHandler(GitArchive.READ_TREE_ID, (_, changeset) -> awaitCommit(changeset).tree());
+    registry.addHandler(GitArchive.FIND_EXACT_COMMIT, (_, changeset) -> findExactCommit(changeset));
     registry.addHandler(
         GitArchive.ADD_OBJECTS,
         (caller, entries) -> {
@@ -204,6 +205,15 @@ public final class ReplicaGitIndex implements GitIndex {
         id,
         GitCommitHeader.parse(content).tree().equals(commit.tree()) ? changeset.root() : null,
         entry != null && entry.isShallow());
+  }
+
+  private Optional<GitId> findExactCommit(ChangesetId changeset) {
+    replica.awaitWrites();
+    return replica.openRecords().findSeal() != null
+            && readCommit(changeset) instanceof GitObject.Commit commit
+            && commit.root() != null
+        ? Optional.of(commit.id())
+        : Optional.empty();
   }
 
   private Optional<List<GitId>> listMissing(GitArchive.Query query) {
