@@ -163,6 +163,7 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 - [An independent check of workspaces, drafts, merges and mounts](workspace-and-merge-check.md)
 - [An independent check of hosted jobs and of reused workspaces](hosted-jobs-check.md)
 - [Independent check of local reads](local-reads-check.md)
+- [Independent check of the core of 0.7.0](core-check-0.7.0.md)
 - [Design review](design-review.md)
 - [The duration of the checks](test-duration.md)
 - [An export checks its files](export-verification.md)
