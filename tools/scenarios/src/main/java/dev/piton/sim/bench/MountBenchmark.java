@@ -84,8 +84,9 @@ public final class MountBenchmark {
               options,
               cluster.createCommands(Role.HOST),
               fixture.openClient(fixture.getUrl(Role.REGION)));
-      // Fails before the import if mounts are unavailable.
-      jobs.runScript("\"$PITON\" mount job");
+      // Fails before the import if mounts are unavailable, or a tool is absent.
+      jobs.runScript(
+          "\"$PITON\" mount job; for tool in rg make cc taskset; do $tool --version; done");
       progress.accept("Importing " + options.repository());
       cluster
           .createCommands(Role.STORE)
