@@ -38,17 +38,21 @@ class PushFuzzTest {
   private static final int REFERENCE_DELTA = 7;
   private static final String ALPHABET = "\0\n /.%014567<>\u0080\u00ff";
 
-  private final InMemoryRepository repository = new InMemoryRepository();
-  private final GitRemote remote = new GitRemote(repository);
-  private final Random random = new Random(38);
+  private InMemoryRepository repository = new InMemoryRepository();
+    private final Random random = new Random(38);
 
   /** Each layer is mutated below its checksums, so that the mutation reaches its parser. */
   @Test
   void mutatedPushIsRefusedOrYieldsItsTree() throws IOException {
-    ChangesetId base = repository.landFiles(writeText("a", "1")).changeset();
-    GitId parent = repository.getGitIndex().readCommit(base).id();
+    GitId parent = GitId.ZERO;
     int acceptedCount = 0;
     for (int round = 0; round < 6000; round++) {
+      if (round % 50 == 0) {
+        // The in-memory indexes take time in proportion to their drafts.
+        repository = new InMemoryRepository();
+        ChangesetId base = repository.landFiles(writeText("a", "1")).changeset();
+        parent = repository.getGitIndex().readCommit(base).id();
+      }
       int layer = round % 6;
       String blob = "content " + round;
       String copy = "" + (char) blob.length() + (char) 9 + "\u0090\u0007\u0002!!";
@@ -153,7 +157,7 @@ class PushFuzzTest {
   private String push(String request) throws IOException {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     try {
-      remote.serveReceivePack(
+      new GitRemote(repository).serveReceivePack(
           new RemoteUrl.Whole(null), ADMIN, new ByteArrayInputStream(toBytes(request)), output);
     } catch (PitonException e) {
       assertThat(e.getCode())
