@@ -39,7 +39,7 @@ class PushFuzzTest {
   private static final String ALPHABET = "\0\n /.%014567<>\u0080\u00ff";
 
   private InMemoryRepository repository = new InMemoryRepository();
-    private final Random random = new Random(38);
+  private final Random random = new Random(38);
 
   /** Each layer is mutated below its checksums, so that the mutation reaches its parser. */
   @Test
@@ -157,8 +157,9 @@ class PushFuzzTest {
   private String push(String request) throws IOException {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     try {
-      new GitRemote(repository).serveReceivePack(
-          new RemoteUrl.Whole(null), ADMIN, new ByteArrayInputStream(toBytes(request)), output);
+      new GitRemote(repository)
+          .serveReceivePack(
+              new RemoteUrl.Whole(null), ADMIN, new ByteArrayInputStream(toBytes(request)), output);
     } catch (PitonException e) {
       assertThat(e.getCode())
           .isIn(ErrorCode.INVALID_REQUEST, ErrorCode.NOT_FOUND, ErrorCode.TOO_LARGE);

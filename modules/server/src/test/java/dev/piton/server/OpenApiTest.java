@@ -162,7 +162,7 @@ class OpenApiTest {
 
   private void checkStoreOperations() throws Exception {
     while (!store.getStatus().ready()) {
-      checkCall("POST", "/v1/stores/init", Map.of(), 200);
+      checkCall("POST", "/v1/stores/init", Map.of("check_only", false), 200);
       Thread.sleep(10); // Bounded by the test's timeout.
     }
     checkCall("POST", "/v1/backup", Map.of("known_files", List.of()), 200);
