@@ -165,7 +165,7 @@ class ImportedHistoryTest extends RemoteFixture {
       int merged = marks[random.nextInt(marks.length)];
       String content = "v" + random.nextInt(40);
       stream
-          .append("commit refs/work/b%d\nmark :%d\n".formatted(branch, mark))
+          .append("commit refs/side/b%d\nmark :%d\n".formatted(branch, mark))
           .append("committer C <c> %d +0000\ndata 0\n".formatted(START_SECONDS + mark))
           .append(mark == 1 ? "" : "from :" + marks[branch] + "\n")
           .append(merged != marks[branch] && random.nextBoolean() ? "merge :" + merged + "\n" : "")
@@ -176,7 +176,7 @@ class ImportedHistoryTest extends RemoteFixture {
     }
     runGit("-C source fast-import --quiet", stream.toString());
     return new ArrayList<>(
-        runGit("-C source rev-list --first-parent --reverse refs/work/b0").lines().toList());
+        runGit("-C source rev-list --first-parent --reverse refs/side/b0").lines().toList());
   }
 
   /** A signed commit in Latin-1, whose tree has a legacy mode and an empty directory. */
