@@ -57,6 +57,16 @@ After an upgrade from 0.6.0, the backfill and the anchor took 24 s, and 220 late
 On 300,000 files at 50 lands a second of 9 files each, with one store and a load average of 78: the thread took 2.4 ms of CPU for each land. A `show` right after the land, which
 waits for the id, took 3.7 ms (p99 14.9), and the next one 1.2 ms (8.5). So a store derives about 400 such lands a second; above that, Git clients get refusals until it catches up.
 
+Whether derivation slows saturated lands is not settled. `piton sim bench --sections lands --scale 0.1 --land-duration 15` ran alternately on the commits before and after it, without
+AOT caches, on 32 cores that all nodes and the 256 writers shared. The commit after it also adds the fetch service.
+
+| | Lands a second | p99, ms | Seconds that the CPUs waited for the hypervisor |
+|---|---|---|---|
+| Before | 6,220; 10,953; 5,484 | 162; 52; 184 | 167; 5; 228 |
+| After | 8,762; 9,359; 9,530 | 57; 56; 52 | 20; 29; 25 |
+
+Two baseline runs were disturbed. Against the other one, the rate is 13 to 20% lower, and some of that may be the longer waits. The derivation's lag at these rates was not recorded.
+
 `show` must work from the caches in an outage, so it waits 3 s for the id, and then 0.25 s for as long as lookups fail.
 
 ## Open
