@@ -2,7 +2,7 @@
 
 **Problem.** The cluster version, `piton cluster init`, reads of main on a follower, stores in three regions, Git ids and the caches' disk were all new. A model that wrote none of
 that code read it, recorded clients under faults, and checked the record against the brief, `guarantees.md`, `regions.md` and `git.md`. It then wrote the fixes, which nobody else has reviewed.
-The machine's load average was 35 to 250 on 32 cores, so no time bound was checked.
+The machine's load average was 20 to 250 on 32 cores, so only the loss of a region was timed.
 
 ## Promises and checks
 
@@ -22,11 +22,14 @@ The machine's load average was 35 to 250 on 32 cores, so no time bound was check
 |---|---|---|
 | 2+2+1, round trips of 30, 80 and 120 ms | 26 faults: stores killed, paused, emptied and rolled back; a deposed leader that resumes while cut off; regions killed or cut; changes of voters; 6 downloads of snapshots. 24,683 requests, 2,492 changesets, 3,362 Git refs, 397 fetches | No violation |
 | The same, from 0.6.0, where each restart upgrades a node | 18 faults, 19,378 requests, 2,118 changesets | No violation |
-| Git against `git upload-pack` | 399 fetches in random sequences of depths, filters and both protocols, on a history with merges and odd names. 25 checkouts and 25 views compared; 1,200 mutated requests; a restore | Finding 2 |
+| The same, with `leader_region`, and Git pushes that are repeated and raced on any node | 18 faults, 8,112 requests; 203 pushes answered with a land, and 99 with a conflict | No violation |
+| The same after all fixes, with pushes | 24 faults, 8,371 requests; 260 pushes answered with a land | No violation |
+| 2+2+1 at 80 ms: a region killed, cut off, cut in each direction, and slowed | 6 faults, once each, 10,957 requests, at a load average of 30 to 41 | No violation. The other regions stalled for at most 1.2 s, and a region that was cut off served known ids |
+| Git against `git upload-pack` | 399 fetches in random sequences of depths, filters and both protocols, on a history with merges and odd names. 25 checkouts and 25 views compared; 1,200 mutated requests; a restore. Twice more after the fix, with about 300 fetches each | Finding 2 |
 | A mirror, an anchor and a restore | Signed, Latin-1 and malformed commits; stacks, squashes and reverts; hints without a lazy fetch | Findings 4 and 5 |
-| Three tiers of caches, with disks of 16 to 256 MiB | 83 rounds, with 38 damages of 10 kinds to `.frames` and `.index` files, running or stopped; 7 full disks; 31 kills; 7 pauses. 3,229 verified reads | No wrong byte, and no node exited |
-| An outage | 600 requests to each release | Finding 3 |
-| The regression scripts of the stores, operations, records and power loss | 56 scripts | 55 pass. One cannot set up its case: `piton land` now reads from the server before it sends, so it exits 4, not 5, while the only store is paused |
+| Three tiers of caches, with disks of 16 to 256 MiB | 83 rounds, with 38 damages of 10 kinds to `.frames` and `.index` files, running or stopped; 7 full disks; 31 kills; 7 pauses. 3,229 verified reads. After all fixes, 28 more rounds and 1,338 reads | No wrong byte, and no node exited |
+| An outage | 600 requests to each release | Finding 3. After its fix, 0.7.0 served 264 of 300, and each of the 206 that 0.6.0 served |
+| The regression scripts of the stores, operations, records and power loss | 56 scripts | 55 pass. One cannot set up its case: while the only store is paused, `piton land` exits 4 and not 5, apparently because it now reads the base's attributes before it sends |
 
 ## Findings
 
@@ -41,10 +44,11 @@ The machine's load average was 35 to 250 on 32 cores, so no time bound was check
 ## Not fixed
 
 - If an import has a name that starts with `%git%`, or a non-UTF-8 one of over 189 bytes, a mirror and the remote have different ids from the first land. `git.md` has the remedy.
+- `--shallow-since` can give another history than Git's server does: in 6 of 55 such fetches, all into a clone that had history, and 5 of them with more commits. Every clone was connected. The cause was not established. Wants that are older than the limit were left out of that count.
 - A grep or diff that misses in an outage can take 15 s to fail, as in 0.6.0.
 
 ## Wrong guesses
 
 - That a checkpoint could hold derived Git ids beyond its tip. The columns are flushed atomically.
 - That a follower could confirm a deposed leader's commit index. The report of any voter of the later term denies the quorum, and a closed gate sends none.
-- That the differences with `--shallow-since` were Git's own treatment of merges. The one that was examined was finding 2.
+- That all differences with `--shallow-since` were Git's own treatment of merges. The first one examined was finding 2.
