@@ -10,13 +10,13 @@ answer with exit code 0, and then for an ordinary task that is refused. It wrote
 | 16 moves to ignored paths and 12 deletions beside outputs; checkout and mount; alone, before an update, and before another land | 168 | Main keeps a moved file, and loses a deleted one |
 | 15 masks or unreadable paths and 19 Git settings; checkout and mount; `land`, `--amend`, `--squash` | 204 | Git's documented rules |
 | 15 moves and rules beyond a sparse checkout or a command's paths, before 5 commands | 150 | The same |
-| Life cycles with amendments, squashes, keys, discards and three subjects | 17 | Read one by one |
+| Life cycles with amendments, squashes, keys, discards, masks during updates, and three subjects | 25 | Read one by one |
 | One keyed command from three workspaces at once, with kills, and then again | 150 | One id and one effect |
 | Random rebases and reverts over HTTP: forward, backward, partly landed, squashed, resolved draft by draft | 2,000 | A model with file identities; `git cherry-pick` where that differs |
 | Random stacks with amendments, resolved in a checkout (300) or a mount (100), and landed | 400 | The model, for each landed tree |
 | Mounts while the host is killed, wiped or paused for 28 s, or its upstream is paused | 120 mounts, 7,200 calls | The landed bytes and names |
 | Three jobs of two users on one changeset | 1 | None sees another's edits, modes or locks |
-| Reuse of a workspace of 3,000 files, with 13 kinds of edit, every option, and kills | 741 checkouts, 67 killed | The disk is one changeset, and `status` lists exactly the edits |
+| Reuse of a workspace of 3,000 files, with 13 kinds of edit, every option, and kills | 2,022 checkouts, 207 killed | The disk is one changeset, and `status` lists exactly the edits |
 
 No merge was wrong. 64 of the 2,000 stopped at a conflict that the model does not have, or at other paths. Four results that differed from the model are documented behavior: two reapplied a draft whose exact
 inverse had landed, and two replaced a file at its path, which a changeset records as an edit. Mounts gave 6,804 right results and 396 `EIO`, and nothing else.
@@ -32,10 +32,12 @@ inverse had landed, and two replaced a file at its path, which a changeset recor
 | A move to an ignored path landed as a deletion after an update had recreated its directory, or into an unreadable directory | The update reset the evidence; a new directory counted as a build's | Fixed |
 | In a mount, a moved file that was then touched or edited landed as a deletion | A copy-up resets the birth time | Fixed*: it keeps the inode number, which is a hash of path and blob |
 | A volume over a tracked directory landed its own bytes | Only deletions below a mount point stopped | Fixed |
+| An `update` under a tmpfs mask wrote main's new file into it, and a land after the sandbox deleted that file. A masked file that main had renamed landed as a deletion with `--resolved` | Only a commit looked for masks | Fixed*: the update is refused, which also stops a sandbox whose masked file main has changed |
 | `core.ignoreCase` did not apply to attributes; `includeIf hasconfig:` never matched | | Fixed; the second* |
 | A deletion beside `cp -p` outputs on overlayfs, or beside hard links, needed `--resolved` | Each looks like a move | Fixed* if a sibling still has its original; a hard link in a mount still asks |
 | `checkout --clean` saved an edit, so the next plain checkout was refused | Removing a stale area's link changed the file's status after the plan | Fixed* |
 | A deletion needs `--resolved` beside an output of the same name that is similar, was renamed into place, or was rebuilt before an update | The times cannot tell it from `mv` and an edit | Open |
+| Files that `checkout --clean` or `discard` writes into a mask, or `update` into a mount point without tracked files, look like local changes once that is gone | Nothing records that a file was written below a mount point. Seen for `discard`; the others by reading | Open |
 | A file that gets another name at a path that is left out, and more than half new content, lands as a deletion | Nothing but its inode identifies it, and the index has only a hash of that | Open. It stays on disk |
 | Another subject's resolution writes any content under the proposer's name | `proposer` is defined by the change | Open; stated in `docs/review.md` |
 | A keyed rerun of a `revert --merge` that conflicted exits 0 with the unmerged draft's id | The key names the draft before its rebase | Open |

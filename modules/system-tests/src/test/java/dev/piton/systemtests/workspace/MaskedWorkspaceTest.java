@@ -49,6 +49,23 @@ class MaskedWorkspaceTest {
         .isEqualTo("app/main\n");
   }
 
+  @Test
+  void updateWritesNothingIntoAMask() {
+    String base = CLUSTER.getApi().landFiles("m", Map.of("added/secrets/key", "1"));
+    CLUSTER.getApi().landFiles("m", Map.of("added/secrets/new", "2"));
+    runInSandbox(
+        "unshare --mount ",
+        """
+        "$0" checkout "$WORKSPACE" added --rev %s; cd "$WORKSPACE"
+        mount -t tmpfs tmpfs added/secrets
+        if "$0" update --merge 2>../error; then exit 1; fi
+        grep 'masks "added/secrets/key"' ../error
+        umount added/secrets
+        "$0" update; test -f added/secrets/new
+        """
+            .formatted(base));
+  }
+
   /** There a move makes a new inode, as a build's copy does. */
   @Test
   void moveOnOverlayIsNoDeletion() {

@@ -1,5 +1,13 @@
 package dev.piton.workspace.scan;
 
+import dev.piton.api.Repository;
+import dev.piton.workspace.state.LockedWorkspace;
+import dev.piton.workspace.state.PathMarks;
+import dev.piton.workspace.state.WorkspaceException;
+import dev.piton.workspace.state.WorkspaceState;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Supplier;
 import dev.piton.model.PathSelection;
 import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.files.FileStatus;
@@ -32,10 +40,10 @@ public final class MaskedPaths {
 
   /**
    * Returns the mask of each tracked file of {@code changes} at or below a special file or a mount
-   * point.
+   * point, unless the user has confirmed that change.
    */
   public static NavigableMap<RepositoryPath, Mask> findMasks(
-      LocalFiles files, List<LocalChange> changes) {
+      LockedWorkspace workspace, LocalFiles files, List<LocalChange> changes) {
     MaskedPaths finder = new MaskedPaths(files);
     NavigableMap<RepositoryPath, Mask> masks = new TreeMap<>();
     for (LocalChange change : changes) {
@@ -47,7 +55,45 @@ public final class MaskedPaths {
             .ifPresent(mask -> masks.put(path, mask));
       }
     }
+    for (RepositoryPath path : PathMarks.CONFIRMED.readPaths(workspace)) {
+      masks.computeIfPresent(path, (_, mask) -> mask.isSpecial() ? mask : null);
+    }
     return masks;
+  }
+
+  /**
+   * Throws if one of {@code paths}, which a new base changes, is at or below a mask. The hidden
+   * files would keep their old state, and look like local changes once the mask is gone.
+   */
+  public static void checkUnmasked(
+      LockedWorkspace workspace,
+      WorkspaceState state,
+      Supplier<Repository> repository,
+      List<RepositoryPath> paths) {
+    try (LocalFiles files = new LocalFiles(workspace.getRoot())) {
+      MaskedPaths finder = new MaskedPaths(files);
+      Set<RepositoryPath> candidates = new TreeSet<>();
+      for (RepositoryPath path : paths) {
+        finder
+            .findMaskAt(path)
+            .or(() -> finder.findMaskAbove(path))
+            .ifPresent(mask -> candidates.add(mask.path()));
+      }
+      if (candidates.isEmpty()) {
+        return;
+      }
+      // A volume that has the tracked files as they are hides nothing.
+      ScanResult scan =
+          WorkspaceScanner.scanChanges(
+              workspace, state, repository, List.copyOf(candidates), List.of());
+      Map<RepositoryPath, Mask> masks = findMasks(workspace, files, scan.changes());
+      if (!masks.isEmpty()) {
+        PathMarks.REPORTED.addPaths(workspace, masks.keySet());
+        throw new WorkspaceException(
+            "the new base has changes at or below the special file or mount point that masks %s; nothing was changed. Remove that, or, if you changed a mounted file, confirm it with piton add --force PATH"
+                .formatted(WorkspaceException.describePaths(masks.keySet())));
+      }
+    }
   }
 
   /**

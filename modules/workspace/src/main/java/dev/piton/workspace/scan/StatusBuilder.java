@@ -33,10 +33,7 @@ public final class StatusBuilder {
     try (LocalFiles files = new LocalFiles(workspace.getRoot());
         MissingFiles missingFiles = new MissingFiles(workspace, state, repository)) {
       Map<RepositoryPath, MaskedPaths.Mask> masks =
-          MaskedPaths.findMasks(files, wholeScan.changes());
-      for (RepositoryPath path : PathMarks.CONFIRMED.readPaths(workspace)) {
-        masks.computeIfPresent(path, (_, mask) -> mask.isSpecial() ? mask : null);
-      }
+          MaskedPaths.findMasks(workspace, files, wholeScan.changes());
       Set<RepositoryPath> missingAttributeFiles = new HashSet<>();
       List<LocalChange> changes = new ArrayList<>();
       for (LocalChange change : wholeScan.changes()) {

@@ -15,6 +15,7 @@ import dev.piton.workspace.checkout.Differences;
 import dev.piton.workspace.checkout.StagingSink;
 import dev.piton.workspace.scan.IgnoreRules;
 import dev.piton.workspace.scan.LocalFiles;
+import dev.piton.workspace.scan.MaskedPaths;
 import dev.piton.workspace.scan.WorkspaceScanner;
 import dev.piton.workspace.state.Base;
 import dev.piton.workspace.state.IndexEntry;
@@ -72,6 +73,14 @@ public final class Updater {
       differences = comparison.differences();
       changesInheritedRules = comparison.changesInheritedRules();
     }
+    MaskedPaths.checkUnmasked(
+        workspace,
+        state,
+        () -> repository,
+        differences.stream()
+            .map(TreeDiff.Difference::path)
+            .filter(request.isCommitted().negate())
+            .toList());
     try (Transaction transaction = new Transaction(workspace);
         LocalMerge merge = new LocalMerge(workspace, state, repository, transaction.getStaging())) {
       UpdatePlan plan = createPlan(workspace, request, differences, LocalMerge.Result.EMPTY);
