@@ -10,7 +10,7 @@ answer with exit code 0, and then for an ordinary task that is refused. It wrote
 | 16 moves to ignored paths and 12 deletions beside outputs; checkout and mount; alone, before an update, and before another land | 168 | Main keeps a moved file, and loses a deleted one |
 | 15 masks or unreadable paths and 19 Git settings; checkout and mount; `land`, `--amend`, `--squash` | 204 | Git's documented rules |
 | 15 moves and rules beyond a sparse checkout or a command's paths, before 5 commands | 150 | The same |
-| Life cycles with amendments, squashes, keys, discards, masks during updates, and three subjects | 25 | Read one by one |
+| Life cycles with amendments, squashes, keys, discards, masks during updates, and three subjects | 27 | Read one by one |
 | One keyed command from three workspaces at once, with kills, and then again | 150 | One id and one effect |
 | Random rebases and reverts over HTTP: forward, backward, partly landed, squashed, resolved draft by draft | 2,000 | A model with file identities; `git cherry-pick` where that differs |
 | Random stacks with amendments, resolved in a checkout (300) or a mount (100), and landed | 400 | The model, for each landed tree |
@@ -37,7 +37,7 @@ inverse had landed, and two replaced a file at its path, which a changeset recor
 | A deletion beside `cp -p` outputs on overlayfs, or beside hard links, needed `--resolved` | Each looks like a move | Fixed* if a sibling still has its original; a hard link in a mount still asks |
 | `checkout --clean` saved an edit, so the next plain checkout was refused | Removing a stale area's link changed the file's status after the plan | Fixed* |
 | A deletion needs `--resolved` beside an output of the same name that is similar, was renamed into place, or was rebuilt before an update | The times cannot tell it from `mv` and an edit | Open |
-| Files that `checkout --clean` or `discard` writes into a mask, or `update` into a mount point without tracked files, look like local changes once that is gone | Nothing records that a file was written below a mount point. Seen for `discard`; the others by reading | Open |
+| After `checkout --clean` into a mask, or `update` into a mount point without tracked files, a land outside the sandbox undid main's changes there | Nothing recorded that a file was written below a mount point | Fixed*: that path stays a mask until nothing below it differs. A stale file that main has deleted still counts as new |
 | A file that gets another name at a path that is left out, and more than half new content, lands as a deletion | Nothing but its inode identifies it, and the index has only a hash of that | Open. It stays on disk |
 | Another subject's resolution writes any content under the proposer's name | `proposer` is defined by the change | Open; stated in `docs/review.md` |
 | A keyed rerun of a `revert --merge` that conflicted exits 0 with the unmerged draft's id | The key names the draft before its rebase | Open |

@@ -66,6 +66,22 @@ class MaskedWorkspaceTest {
             .formatted(base));
   }
 
+  @Test
+  void filesThatWereWrittenIntoAMaskStayMaskedUntilDiscarded() {
+    String base = CLUSTER.getApi().landFiles("m", Map.of("stale/secrets/key", "1"));
+    CLUSTER.getApi().landFiles("m", Map.of("stale/secrets/key", "2", "stale/secrets/new", "3"));
+    runInSandbox(
+        "unshare --mount ",
+        """
+        "$0" checkout "$WORKSPACE" stale --rev %s; cd "$WORKSPACE"
+        mount -t tmpfs tmpfs stale/secrets; "$0" checkout . stale --clean; umount stale/secrets
+        if "$0" land -m m --resolved 2>../error; then exit 1; fi
+        grep '"stale/secrets/key", "stale/secrets/new" are masked' ../error
+        "$0" discard stale; "$0" status; rm stale/secrets/new; "$0" land -m m
+        """
+            .formatted(base));
+  }
+
   /** There a move makes a new inode, as a build's copy does. */
   @Test
   void moveOnOverlayIsNoDeletion() {

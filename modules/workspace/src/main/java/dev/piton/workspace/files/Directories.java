@@ -18,7 +18,10 @@ public final class Directories {
     }
   }
 
-  /** Creates or replaces {@code name} atomically and durably. The caller excludes other writers. */
+  /**
+   * Creates or replaces {@code name} atomically, and durably unless it is a hosted job's. The caller
+   * excludes other writers.
+   */
   public static void replaceFile(Directory directory, String name, byte[] content) {
     replaceFile(directory, name, content, null);
   }
@@ -30,7 +33,9 @@ public final class Directories {
     directory.removeFile(temporaryName);
     try (OpenFile file = directory.createFile(temporaryName, false)) {
       file.writeBytes(content);
-      file.sync();
+      if (directory.canSync()) {
+        file.sync();
+      }
     }
     if (view != null) {
       try (OpenFile file = view.openFile(temporaryName)) {
@@ -38,6 +43,8 @@ public final class Directories {
       }
     }
     directory.renameChild(temporaryName, directory, name, Directory.RenameMode.REPLACE);
-    (view != null ? view : directory).sync();
+    if (directory.canSync()) {
+      (view != null ? view : directory).sync();
+    }
   }
 }

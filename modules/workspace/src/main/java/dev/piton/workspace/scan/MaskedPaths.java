@@ -1,6 +1,7 @@
 package dev.piton.workspace.scan;
 
 import dev.piton.api.Repository;
+import dev.piton.workspace.files.SystemCallException;
 import dev.piton.workspace.state.LockedWorkspace;
 import dev.piton.workspace.state.PathMarks;
 import dev.piton.workspace.state.WorkspaceException;
@@ -34,8 +35,11 @@ public final class MaskedPaths {
   private final LocalFiles files;
   private final Map<RepositoryPath, Optional<Mask>> masksByDirectory = new HashMap<>();
 
-  private MaskedPaths(LocalFiles files) {
+  private MaskedPaths(LockedWorkspace workspace, LocalFiles files) {
     this.files = files;
+    for (RepositoryPath path : PathMarks.WRITTEN_MOUNTS.readPaths(workspace)) {
+      masksByDirectory.put(path, Optional.of(new Mask(path, false)));
+    }
   }
 
   /**
@@ -44,7 +48,7 @@ public final class MaskedPaths {
    */
   public static NavigableMap<RepositoryPath, Mask> findMasks(
       LockedWorkspace workspace, LocalFiles files, List<LocalChange> changes) {
-    MaskedPaths finder = new MaskedPaths(files);
+    MaskedPaths finder = new MaskedPaths(workspace, files);
     NavigableMap<RepositoryPath, Mask> masks = new TreeMap<>();
     for (LocalChange change : changes) {
       RepositoryPath path = change.path();
@@ -61,6 +65,21 @@ public final class MaskedPaths {
     return masks;
   }
 
+  /** Forgets each written mount point that is gone, and has left none of all {@code changes}. */
+  static void forgetFormerMounts(
+      LockedWorkspace workspace, LocalFiles files, List<LocalChange> changes) {
+    MaskedPaths finder = new MaskedPaths(workspace, files);
+    try {
+      PathMarks.WRITTEN_MOUNTS.removePaths(
+          workspace,
+          path ->
+              finder.findMaskAt(path).isEmpty()
+                  && changes.stream().noneMatch(change -> change.path().isWithin(path)));
+    } catch (SystemCallException _) {
+      // A read-only workspace keeps the mark.
+    }
+  }
+
   /**
    * Throws if one of {@code paths}, which a new base changes, is at or below a mask. The hidden
    * files would keep their old state, and look like local changes once the mask is gone.
@@ -71,7 +90,7 @@ public final class MaskedPaths {
       Supplier<Repository> repository,
       List<RepositoryPath> paths) {
     try (LocalFiles files = new LocalFiles(workspace.getRoot())) {
-      MaskedPaths finder = new MaskedPaths(files);
+      MaskedPaths finder = new MaskedPaths(workspace, files);
       Set<RepositoryPath> candidates = new TreeSet<>();
       for (RepositoryPath path : paths) {
         finder

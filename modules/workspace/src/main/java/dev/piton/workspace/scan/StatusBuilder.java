@@ -32,6 +32,7 @@ public final class StatusBuilder {
       BiFunction<ScanResult, Set<RepositoryPath>, List<RepositoryPath>> unresolvedLister) {
     try (LocalFiles files = new LocalFiles(workspace.getRoot());
         MissingFiles missingFiles = new MissingFiles(workspace, state, repository)) {
+      MaskedPaths.forgetFormerMounts(workspace, files, wholeScan.changes());
       Map<RepositoryPath, MaskedPaths.Mask> masks =
           MaskedPaths.findMasks(workspace, files, wholeScan.changes());
       Set<RepositoryPath> missingAttributeFiles = new HashSet<>();

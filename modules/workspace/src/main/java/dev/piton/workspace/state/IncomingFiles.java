@@ -7,6 +7,7 @@ import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.DirectoryCursor;
 import dev.piton.workspace.files.MemoryCharge;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -61,6 +62,9 @@ final class IncomingFiles {
             Directory sourceChild = source.findDirectory(name);
             Directory destinationChild = destination.findDirectory(name)) {
           if (sourceChild != null && destinationChild != null) {
+            if (destinationChild.getStatus().isMountRoot()) {
+              PathMarks.WRITTEN_MOUNTS.addPaths(workspace, List.of(path.resolve(name)));
+            }
             installChildren(workspace, sourceChild, destinationChild, path.resolve(name));
             break;
           }

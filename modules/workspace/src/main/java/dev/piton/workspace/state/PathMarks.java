@@ -37,6 +37,9 @@ public enum PathMarks {
   /** The masked or converted files that the user has added as they are, until committed. */
   CONFIRMED("confirmed"),
 
+  /** The mount points below which a command has written, so that the files under them are stale. */
+  WRITTEN_MOUNTS("written-mounts"),
+
   /** Each missing file that may have moved, followed by the path to which it may have. */
   POSSIBLE_MOVES("possible-moves");
 
