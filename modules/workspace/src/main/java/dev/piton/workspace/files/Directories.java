@@ -19,8 +19,8 @@ public final class Directories {
   }
 
   /**
-   * Creates or replaces {@code name} atomically, and durably unless it is a hosted job's. The caller
-   * excludes other writers.
+   * Creates or replaces {@code name} atomically, and durably unless it is a hosted job's. The
+   * caller excludes other writers.
    */
   public static void replaceFile(Directory directory, String name, byte[] content) {
     replaceFile(directory, name, content, null);

@@ -1,23 +1,23 @@
 package dev.piton.workspace.scan;
 
 import dev.piton.api.Repository;
+import dev.piton.model.PathSelection;
+import dev.piton.model.RepositoryPath;
+import dev.piton.workspace.files.FileStatus;
 import dev.piton.workspace.files.SystemCallException;
 import dev.piton.workspace.state.LockedWorkspace;
 import dev.piton.workspace.state.PathMarks;
 import dev.piton.workspace.state.WorkspaceException;
 import dev.piton.workspace.state.WorkspaceState;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.function.Supplier;
-import dev.piton.model.PathSelection;
-import dev.piton.model.RepositoryPath;
-import dev.piton.workspace.files.FileStatus;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Supplier;
 
 /**
  * Finds the tracked files that cannot be read at their path, as when a sandbox mounts {@code

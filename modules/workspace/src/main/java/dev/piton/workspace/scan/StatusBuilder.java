@@ -3,7 +3,6 @@ package dev.piton.workspace.scan;
 import dev.piton.api.Repository;
 import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.state.LockedWorkspace;
-import dev.piton.workspace.state.PathMarks;
 import dev.piton.workspace.state.WorkspaceState;
 import java.util.ArrayList;
 import java.util.HashSet;
