@@ -25,14 +25,20 @@ class LauncherCommandsTest {
 
   @Test
   void listedCommandsExist() throws IOException {
-    assertThat(readList("main.c", "DAEMON_COMMANDS")).containsAll(HostedCommands.getNames());
+    // Without a host, the daemon runs a hosted command. It cannot serve a mount.
+    List<String> daemonCommands = readList("main.c", "DAEMON_COMMANDS");
+    assertThat(HostedCommands.getNames())
+        .filteredOn(name -> !daemonCommands.contains(name))
+        .containsExactlyInAnyOrder("mount", "unmount");
     assertThat(readList("host.c", "HOSTED_COMMANDS"))
         .containsExactlyInAnyOrderElementsOf(HostedCommands.getNames());
   }
 
-  /** The host would open such a file in its own file system, with its own rights. */
+  /**
+   * The host would open such a file with its own rights. The job opens a {@code CheckoutTarget}.
+   */
   @Test
-  void noHostedCommandNamesALocalFileButTheCheckoutsTarget() {
+  void noHostedCommandNamesALocalFileButItsCheckoutTarget() {
     List<String> labels = new ArrayList<>();
     for (String name : HostedCommands.getNames()) {
       CommandParser.createFor(name)
@@ -45,6 +51,6 @@ class LauncherCommandsTest {
           .filter(argument -> List.of(argument.auxiliaryTypes()).contains(Path.class))
           .forEach(argument -> labels.add(name + " " + argument.paramLabel()));
     }
-    assertThat(labels).containsExactly("checkout DIR");
+    assertThat(labels).containsExactlyInAnyOrder("checkout DIR", "mount DIR", "unmount DIR");
   }
 }
