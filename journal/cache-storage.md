@@ -90,6 +90,17 @@ Next: read into the response's buffer, which saves two of the four copies, and w
 The first column includes the compactor's CPU, since only a fetch triggers it, and at 16 MB/s it needs longer than that measurement. Compacting after each land would spare the first reader, but rewrites about 130 KB for each
 changed directory, 20 MB/s at the peak rate, mostly for versions that the next land replaces. The next step is to do so for directories that have been unchanged for a minute.
 
+## The cost for a repository that fits in the heap
+
+30,000 files; `sim bench --sections checkout,cold`, three alternating runs of each on an idle machine. The later build has all of 0.7.0's changes.
+
+| Measure | 0.6.0 | `8253ea68` |
+|---|---|---|
+| `piton checkout` of 300 files on a warm host, p50 in ms | 15.5, 15.7, 16.0 | 15.1, 17.2, 16.3 |
+| Cold checkouts per region CPU second | 367, 345, 364 | 317, 307, 320 |
+
+**The second is 13% worse, past the bound of 10%.** It was not profiled. 0.6.0 served these from the heap, and now each costs two more copies and a checksum, about 0.2 ms of the 0.4 that it lost.
+
 ## Wrong guesses
 
 - **That the kernel's read-ahead would do.** It cost nothing in the microbenchmark, whose reads were isolated. A fetch makes a few adjacent reads, which the kernel takes for a scan, up to this machine's 8 MiB.
