@@ -7,7 +7,7 @@ average of 35 to 145, with the host's objects in RocksDB unless stated, so count
 |---|---|
 | A miss fetches its small siblings, and counts as 1 MiB toward each directory above, which is fetched whole once its credit covers its size | A cold host that reads a scattered 10% sends 364 upstream requests for 56 MB, where the tip has 179 |
 | A mount fetches the new versions of the paths that earlier jobs read, a level at a time | After a land of 30 files, a job that reads 10% sent 184 upstream requests, nearly all of which it waited for. Now it sends 17, and waits for 2 or 3 |
-| The helper reads named paths into the kernel's caches, a batch of 8 MiB after its fetch | A first job that names and reads everything took 5.8 s instead of 10.2, on a host that had the objects. On a cold one it gained nothing: 14.7 s against 14.8 |
+| The helper reads named paths into the kernel's caches, a batch of 8 MiB after its fetch | A first job that names and reads everything took 5.8 s instead of 10.2, on a host that had the objects. On a cold one it gained nothing: 14.7 s against 14.8. With the cache's new disk and a quiet machine, naming the paths takes a cold job from 7.0 s to 3.0, fetch and readahead together |
 
 The credit is the rule of renting or buying: it needs no guess about the job, and what it wastes is bounded for each miss.
 
@@ -36,7 +36,7 @@ Not tried: `FUSE_NOTIFY_STORE` for the siblings in a listed directory, and FUSE 
 
 ## A mount by itself
 
-In a new container, `piton mount` by id took 9.7 ms, `piton cat` 5.4 and an empty command 3.1 (medians of 150 at a load average of 113), which misses the goal of 1.5 times `cat`. The time is spread out: 0.8 ms to create the overlay,
+In a new container, `piton mount` by id took 9.7 ms, `piton cat` 5.4 and an empty command 3.1 (medians of 150 at a load average of 113). On a quiet machine they took 4.5, 3.1 and 2.5: 1.45 times `cat` with the container, but about 3 times without it. Under load the time was spread out: 0.8 ms to create the overlay,
 0.3 to 0.7 for each of two top-level directories on ext4, three more round trips to the job, a fork, and the overlay's teardown when the container ends.
 
 Real builds of this project in a mount, against a checkout on ext4, in the jobs' CPU time: the launcher with `cc -O2` took 1.06 times as long, and two modules with Maven 1.03 (medians of 3).
