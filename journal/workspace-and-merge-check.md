@@ -12,14 +12,17 @@ answer with exit code 0, and then for an ordinary task that is refused. It wrote
 | 15 moves and rules beyond a sparse checkout or a command's paths, before 5 commands | 150 | The same |
 | Life cycles with amendments, squashes, keys, discards, masks during updates, and three subjects | 27 | Read one by one |
 | One keyed command from three workspaces at once, with kills, and then again | 150 | One id and one effect |
-| Random rebases and reverts over HTTP: forward, backward, partly landed, squashed, resolved draft by draft | 2,000 | A model with file identities; `git cherry-pick` where that differs |
+| Random rebases and reverts over HTTP: forward, backward, partly landed, squashed, resolved draft by draft | 2,500 | A model with file identities; `git cherry-pick` where that differs |
 | Random stacks with amendments, resolved in a checkout (300) or a mount (100), and landed | 400 | The model, for each landed tree |
 | Mounts while the host is killed, wiped or paused for 28 s, or its upstream is paused | 120 mounts, 7,200 calls | The landed bytes and names |
 | Three jobs of two users on one changeset | 1 | None sees another's edits, modes or locks |
 | Reuse of a workspace of 3,000 files, with 13 kinds of edit, every option, and kills | 2,022 checkouts, 207 killed | The disk is one changeset, and `status` lists exactly the edits |
 
-No merge was wrong. 64 of the 2,000 stopped at a conflict that the model does not have, or at other paths. Four results that differed from the model are documented behavior: two reapplied a draft whose exact
+No merge was wrong. 80 of the 2,500 stopped at a conflict that the model does not have, or at other paths. Two results differed from the model and equaled Git's. Six others, one of them from an aborted first run, are documented behavior: four reapplied a draft whose exact
 inverse had landed, and two replaced a file at its path, which a changeset records as an edit. Mounts gave 6,804 right results and 396 `EIO`, and nothing else.
+
+The moves, the masks' plain lands and 500 of the rebases ran again after the last fix. Not tried: other inputs for a base that a restore has lost, a reboot or a killed helper under a mount, and lineage
+through the binary protocol. A directory that is replaced by a symlink lands as such, as in Git, and so does a move onto a tracked file beyond the command's paths.
 
 ## Findings
 
