@@ -43,7 +43,7 @@ through the binary protocol. A directory that is replaced by a symlink lands as 
 | After `checkout --clean` into a mask, or `update` into a mount point without tracked files, a land outside the sandbox undid main's changes there | Nothing recorded that a file was written below a mount point | Fixed*: that path stays a mask until nothing below it differs. A stale file that main has deleted still counts as new |
 | A file that gets another name at a path that is left out, and more than half new content, lands as a deletion | Nothing but its inode identifies it, and the index has only a hash of that | Open. It stays on disk |
 | Another subject's resolution writes any content under the proposer's name | `proposer` is defined by the change | Open; stated in `docs/review.md` |
-| A keyed rerun of a `revert --merge` that conflicted exits 0 with the unmerged draft's id | The key names the draft before its rebase | Open |
+| A keyed rerun of a `revert --merge` that conflicted exits 0 with the unmerged draft's id | The key names the draft before its rebase | Fixed: `--merge` with a key is a usage error. Leaving the key free would have let two machines resolve separately |
 | A rebase after the revert of a squash restores the stack, whose plain land has the lower drafts | | Open; stated in `docs/review.md` |
 
 **Options for the replaced drafts.** A check in `piton land` alone would have left HTTP and Git open, and cost a round trip. Refusing every superseded draft would break

@@ -48,6 +48,11 @@ public final class RevertCommand implements Subcommand {
 
   @Override
   public void run(Invocation invocation) {
+    if (keepsConflicts && idempotency.findKey() != null) {
+      throw new CommandException(
+          ExitCode.USAGE,
+          "--merge excludes --idempotency-key, since a conflicting revert has no id until it is resolved");
+    }
     Path root = Workspace.findRoot(invocation.getWorkingDirectory());
     if (!keepsConflicts && root == null) {
       idempotency.runOnce(

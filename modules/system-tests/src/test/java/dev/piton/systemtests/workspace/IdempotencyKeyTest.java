@@ -135,4 +135,25 @@ class IdempotencyKeyTest {
     assertThat(rerun.stderr()).contains("abandoned");
     assertThat(listOpenDrafts("revert")).isEmpty();
   }
+
+  @Test
+  void conflictingRevertLeavesItsKeyFree() throws IOException {
+    String reverted = CLUSTER.getApi().landFiles("m", Map.of("conflict/a", "0"));
+    CLUSTER.getApi().landFiles("m", Map.of("conflict/a", "1"));
+    Path workspace = createEditedWorkspace("conflict", "1");
+
+    for (int run = 0; run < 2; run++) {
+      CLUSTER
+          .createCommand("revert", reverted, "--idempotency-key", "conflict", "--merge")
+          .inDirectory(workspace)
+          .run()
+          .assertExitCode(2);
+      CLUSTER
+          .createCommand("revert", reverted, "--idempotency-key", "conflict")
+          .inDirectory(workspace)
+          .run()
+          .assertExitCode(3);
+    }
+    assertThat(listOpenDrafts("conflict")).isEmpty();
+  }
 }
