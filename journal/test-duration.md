@@ -38,3 +38,7 @@ sum to 3,280 s on 6 JVMs, and the longest takes 309 s. They now get 8 JVMs.
 - Below 8 cores the phases run in turn.
 
 The time that this freed goes to `RollingUpgradeTest`, the first test that can fail with two releases running. Building 0.6.0 for it takes 15 s beside the other phases.
+
+With those changes, and the tests of mounts, the Git remote and regions added, a run took 647 s: system tests 597, module tests 466, lint 351 and packaging 264. Other tests shared its first five minutes.
+
+`--fail-at-end` skips the modules that depend on a failed one. Two overloaded runs therefore hid a real failure in `cli` for an hour.
