@@ -52,7 +52,7 @@ The JDK's TLS socket later sent 500 KB in 0.25 to 0.4 ms, so the first two floor
 - **Extents are index entries, not copies.** Every tree whose subtree is small and contiguous gets a second entry that spans it, so nested extents share their bytes, and each object in
   one can still be read alone. After a land, the unchanged subtrees beside the changed path remain extents.
 - **The checksum is in the index,** so the file holds nothing but frames, and a copy by eviction cannot hide damage. It is computed from verified bytes. CRC32C lets random damage pass once in
-  4 billion times; every tier below verifies SHA-256 again, but a host's own jobs rely on the CRC, as they do on the host's memory.
+  4 billion times; see [the promises](#the-promises).
 - **`RWF_NOWAIT`** tells a read that the page cache serves from one that may hang, which [bug C7](bug-c7-hung-cache-disk.md) could not. The buffer is outside the heap: a critical downcall into
   a heap array would save a copy, but a call that blocks after all would stop every safepoint.
 - **The index is saved after the frames are synced.** Checksums alone would give no wrong byte, but after a power loss the warmer would believe in objects that it does not have.
@@ -60,6 +60,21 @@ The JDK's TLS socket later sent 500 KB in 0.25 to 0.4 ms, so the first two floor
 - **The index at the real size.** 4 million entries load in 2.9 CPU seconds on a heap of 64 MiB. A segment ends at 65,536 entries, since a start and an eviction hold those of one in the heap.
 - **Redaction later.** An extent hides its blobs from a check by id. Denying a blob must therefore drop the extents too: changing the constant in `LogKey` does so for all, and the compactor rebuilds them. Frames name
   their objects, so a scan finds the segments to drop. A new kind of object needs only a tag.
+
+## The promises
+
+At first a host's own jobs relied on the CRC, although the manual says that a host hashes what it reads from its disk. Adding the CRC's polynomial to a stored blob gave a checkout wrong bytes and exit code 0
+(`DiskCacheTest.damageThatKeepsTheChecksumIsFetchedAgain`). Now the node that decompresses a blob hashes it, and on a mismatch drops the segment and fetches the blob again. That costs 0.6 ms for each MB of hits, and nothing between caches.
+
+| Consumer | Wrong bytes | A failure after the response has begun |
+|---|---|---|
+| Checkout, `cat`, `/v1/file`, mount | SHA-256 in `decodeContent`. Before, only the CRC | The walk must end, and a file has a `Content-Length`; a mount's read gives an error |
+| Archive | The same. It always hashed | No last chunk, and a reset, so `curl` fails. `tar` alone may not, as in 0.6.0 beyond 32 MiB or on a partly warm host, so the recipe has `pipefail` |
+| A cache's own blames | The same. Before, only the CRC | |
+| A fetch | The receiver hashes | An error frame in place of the end marker. The SDK resumes at another node |
+| Git | Git hashes each object, and checks connectivity | The pack lacks its trailer |
+
+An entry that points at an intact frame of another object is a miss, since a read compares the frame's whole id (`ObjectLogTest.entryThatNamesAnotherObjectsFrameIsAMiss`). Within an extent, the reader's walk checks each id against its parent.
 
 ## What each change gained
 

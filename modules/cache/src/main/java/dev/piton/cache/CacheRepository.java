@@ -32,6 +32,7 @@ import dev.piton.cache.upstream.Upstream;
 import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
 import dev.piton.model.ChangesetId;
+import dev.piton.model.CorruptDataException;
 import dev.piton.model.GitCommitId;
 import dev.piton.model.ObjectId;
 import dev.piton.model.PathSelection;
@@ -190,7 +191,12 @@ public abstract sealed class CacheRepository implements Repository, AutoCloseabl
 
   @Override
   public byte[] decodeContent(StoredObject object) {
-    return objects.decodeContent(object);
+    try {
+      return objects.decodeContent(object);
+    } catch (CorruptDataException e) {
+      objects.discardObject(object.id(), e);
+      return readObject(object.id()).decode();
+    }
   }
 
   @Override

@@ -77,7 +77,7 @@ final class Compactor {
         return sizeBytes;
       }
     }
-    objects.admitWalk(walk, true);
+    objects.rewriteWalk(walk);
     return sizeBytes;
   }
 }

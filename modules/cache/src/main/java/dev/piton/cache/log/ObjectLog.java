@@ -11,7 +11,6 @@ import java.util.Optional;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -126,18 +125,13 @@ public final class ObjectLog implements AutoCloseable {
     return entry == null ? 0 : entry.length();
   }
 
-  /** Returns whether the log's frame of {@code key} has the checksum of {@code payload}'s. */
-  public boolean hasPayload(LogKey key, byte[] payload) {
+  /** Drops the segment that holds {@code key}, whose content is wrong despite its checksum. */
+  public void discardFrames(LogKey key, String cause) {
     LogEntry entry = findEntry(key, IntUnaryOperator.identity());
-    if (entry == null) {
-      return false;
+    Segment segment = entry == null ? null : table.findSegment(entry.segment());
+    if (segment != null) {
+      writer.reportDamage(segment, cause);
     }
-    byte[] header = new byte[ObjectFrames.HEADER_BYTES];
-    ObjectFrames.writeHeader(key.tag(), key.digest(), payload.length, header, 0);
-    CRC32C checksum = new CRC32C();
-    checksum.update(header);
-    checksum.update(payload);
-    return (int) checksum.getValue() == entry.checksum();
   }
 
   private @Nullable LogEntry findEntry(LogKey key, IntUnaryOperator useUpdate) {

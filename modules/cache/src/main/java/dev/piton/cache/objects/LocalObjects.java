@@ -3,6 +3,7 @@ package dev.piton.cache.objects;
 import dev.piton.model.BlobId;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
+import dev.piton.model.CorruptDataException;
 import dev.piton.model.ObjectId;
 import dev.piton.model.StoredObject;
 import dev.piton.model.Tree;
@@ -35,7 +36,12 @@ public final class LocalObjects implements TreeSource {
   }
 
   public byte[] readBlob(BlobId id) {
-    return readObject(id).decodeVerified();
+    try {
+      return objects.decodeContent(readObject(id));
+    } catch (CorruptDataException e) {
+      objects.discardObject(id, e);
+      throw new MissException();
+    }
   }
 
   @Override

@@ -10,6 +10,7 @@ import dev.piton.cache.log.ReadAhead;
 import dev.piton.cache.log.Run;
 import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
+import dev.piton.model.CorruptDataException;
 import dev.piton.model.Digest;
 import dev.piton.model.Manifest;
 import dev.piton.model.ManifestId;
@@ -92,7 +93,12 @@ public final class ObjectCache implements AutoCloseable {
     if (id instanceof BlobId) {
       return new CachedObject(object, null);
     }
-    cached = CachedObject.verify(object);
+    try {
+      cached = CachedObject.verify(object);
+    } catch (CorruptDataException e) {
+      discardObject(id, e);
+      return null;
+    }
     memory.addObject(cached);
     return cached;
   }
@@ -185,13 +191,19 @@ public final class ObjectCache implements AutoCloseable {
     return cached != null ? cached : verifier.apply(object);
   }
 
-  /** As {@link StoredObject#decode}, without hashing what this cache has verified. */
+  /**
+   * As {@link StoredObject#decode}. Only the heap's copy, which was hashed on arrival, is trusted.
+   */
   public byte[] decodeContent(StoredObject object) {
-    if (log != null && log.hasPayload(LogKey.ofObject(object.id()), object.encoded())) {
-      return object.decodeVerified();
-    }
     CachedObject cached = peekObject(object.id());
     return cached == null ? object.decode() : cached.object().decodeVerified();
+  }
+
+  /** Makes {@code id} a miss, since the disk's copy has passed its checksum and is wrong. */
+  public void discardObject(ObjectId id, CorruptDataException cause) {
+    if (log != null) {
+      log.discardFrames(LogKey.ofObject(id), cause.toString());
+    }
   }
 
   /** Adds an object that is about to be read, such as a new one, to the heap and the disk. */
@@ -219,6 +231,14 @@ public final class ObjectCache implements AutoCloseable {
       indexManifest(cached.object());
     }
     walk.clearObjects();
+  }
+
+  /** Writes {@code walk} to the disk only, since its blobs came from there and were not hashed. */
+  public void rewriteWalk(WalkRecorder walk) {
+    Run run = log == null ? null : walk.buildRun(log);
+    if (log != null && run != null) {
+      log.appendRun(run);
+    }
   }
 
   private boolean addToMemory(CachedObject cached) {

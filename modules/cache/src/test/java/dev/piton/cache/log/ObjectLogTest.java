@@ -4,6 +4,8 @@ import static dev.piton.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.io.FileOperations;
+import dev.piton.model.BlobId;
+import dev.piton.model.Digest;
 import dev.piton.model.ObjectFrames;
 import dev.piton.model.ObjectKind;
 import dev.piton.model.StoredObject;
@@ -163,6 +165,19 @@ class ObjectLogTest {
           file.write(value ^ 1 << random.nextInt(8));
         }
       }
+    }
+  }
+
+  @Test
+  void entryThatNamesAnotherObjectsFrameIsAMiss() {
+    try (ObjectLog log = openLog()) {
+      StoredObject object = appendBlob(log, 1000);
+      Digest digest = object.id().digest();
+      // The index holds only a hash of the first word.
+      BlobId colliding = new BlobId(new Digest(digest.word0(), 1, 2, 3));
+
+      assertThat(log.findSize(LogKey.ofObject(colliding))).isPositive();
+      assertThat(log.readFrames(LogKey.ofObject(colliding))).isNull();
     }
   }
 

@@ -5,8 +5,10 @@ import static dev.piton.cache.CacheFixtures.createFiles;
 import static dev.piton.cache.CacheFixtures.createWalk;
 import static dev.piton.cache.CacheFixtures.fetchIds;
 import static dev.piton.testing.Conditions.waitUntil;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piton.api.Repository;
 import dev.piton.api.Want;
 import dev.piton.cache.CacheOptions;
 import dev.piton.cache.CacheRepository;
@@ -15,6 +17,8 @@ import dev.piton.testing.InMemoryRepository;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
@@ -53,6 +57,34 @@ class DiskCacheTest {
       Files.delete(remaining);
     }
     Files.delete(directory);
+  }
+
+  @Test
+  void damageThatKeepsTheChecksumIsFetchedAgain() throws IOException {
+    countRequestsOfOneRun();
+    Path segment = directory.resolve("1.frames");
+    byte[] bytes = Files.readAllBytes(segment);
+    int offset = new String(bytes, ISO_8859_1).indexOf("src123");
+    // Adding the CRC32C polynomial to a message leaves its checksum unchanged.
+    byte[] polynomial = HexFormat.of().parseHex("f176ec0501");
+    for (int index = 0; index < polynomial.length; index++) {
+      bytes[offset + index] ^= polynomial[index];
+    }
+    Files.write(segment, bytes);
+
+    try (CacheRepository host =
+        HostCache.open(origin, new CacheOptions(MEMORY_BYTES, directory, 1 << 30))) {
+      assertThat(readContents(host)).isEqualTo(readContents(origin));
+      assertThat(host.getStatus().upstreamRequests()).isPositive();
+    }
+  }
+
+  private List<String> readContents(Repository repository) {
+    List<String> contents = new ArrayList<>();
+    repository.fetch(
+        List.of(walk),
+        object -> contents.add(new String(repository.decodeContent(object), ISO_8859_1)));
+    return contents;
   }
 
   private long countRequestsOfOneRun() {

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Streams paths of a changeset as a tar archive, from one fetch and in bounded memory. */
 public final class ArchiveWriter implements Walker.Visitor {
+  private final Repository repository;
   private final OutputStream output;
   private final Consumer<Changeset> headerListener;
 
@@ -39,7 +40,9 @@ public final class ArchiveWriter implements Walker.Visitor {
   private @Nullable RepositoryPath pendingSymlink;
   private boolean hasEntries;
 
-  private ArchiveWriter(OutputStream output, Consumer<Changeset> headerListener) {
+  private ArchiveWriter(
+      Repository repository, OutputStream output, Consumer<Changeset> headerListener) {
+    this.repository = repository;
     this.output = output;
     this.headerListener = headerListener;
   }
@@ -58,11 +61,11 @@ public final class ArchiveWriter implements Walker.Visitor {
       OutputStream output)
       throws IOException {
     PathSelection selection = paths.isEmpty() ? PathSelection.ALL : PathSelection.of(paths);
-    ArchiveWriter writer = new ArchiveWriter(output, headerListener);
+    ArchiveWriter writer = new ArchiveWriter(repository, output, headerListener);
     Want.Walk contentWalk = new Want.Walk(changeset, selection, Want.Depth.CONTENT);
     try {
       if (paths.size() > 1) {
-        writer.walkAfterCheckingPaths(repository, changeset, paths, contentWalk);
+        writer.walkAfterCheckingPaths(changeset, paths, contentWalk);
       } else {
         Walker.visitWalk(repository, contentWalk, writer);
       }
@@ -77,10 +80,7 @@ public final class ArchiveWriter implements Walker.Visitor {
 
   /** The fetch begins with the trees along the paths, which show that none is absent. */
   private void walkAfterCheckingPaths(
-      Repository repository,
-      ChangesetId changeset,
-      List<RepositoryPath> paths,
-      Want.Walk contentWalk) {
+      ChangesetId changeset, List<RepositoryPath> paths, Want.Walk contentWalk) {
     Set<RepositoryPath> absentPaths = new LinkedHashSet<>(paths);
     absentPaths.remove(RepositoryPath.ROOT);
     Want pathWalk = new Want.Walk(changeset, contentWalk.paths(), Want.Depth.PATH);
@@ -146,7 +146,7 @@ public final class ArchiveWriter implements Walker.Visitor {
   public void visitContent(StoredObject content) {
     try {
       if (pendingSymlink != null) {
-        byte[] target = content.decode();
+        byte[] target = repository.decodeContent(content);
         if (SymlinkTargets.isValidTarget(target)) {
           getTar().writeSymlink(pendingSymlink, target);
         } else {
@@ -155,7 +155,7 @@ public final class ArchiveWriter implements Walker.Visitor {
         }
         pendingSymlink = null;
       } else {
-        getTar().writeContent(content.decode());
+        getTar().writeContent(repository.decodeContent(content));
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
