@@ -3,6 +3,7 @@ package dev.piton.cache.tip;
 import dev.piton.api.MainRequest;
 import dev.piton.api.MainUnavailableException;
 import dev.piton.api.RequestContext;
+import dev.piton.api.RequestWaits;
 import dev.piton.api.Tip;
 import dev.piton.api.TipBundle;
 import dev.piton.cache.objects.ObjectCache;
@@ -102,7 +103,7 @@ public final class MainReader {
   }
 
   public <T> T awaitRead(Future<T> read) {
-    try {
+    try (RequestWaits.Timer _ = RequestWaits.startTimer(RequestWaits.Cause.MAIN)) {
       return RequestContext.getCurrent().awaitWhileIdle(read, "a read of main");
     } catch (PitonException e) {
       if (e.getCode() != ErrorCode.UNAVAILABLE) {

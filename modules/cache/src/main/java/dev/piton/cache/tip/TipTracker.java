@@ -1,6 +1,7 @@
 package dev.piton.cache.tip;
 
 import dev.piton.api.Deadline;
+import dev.piton.api.RequestWaits;
 import dev.piton.api.Tip;
 import dev.piton.model.PitonException;
 import java.time.Duration;
@@ -117,7 +118,7 @@ public final class TipTracker {
       return;
     }
     lock.lock();
-    try {
+    try (RequestWaits.Timer _ = RequestWaits.startTimer(RequestWaits.Cause.UPSTREAM)) {
       while (!isMet.getAsBoolean() && deadline.getRemainingNanos() > 0) {
         condition.awaitNanos(deadline.getRemainingNanos());
       }

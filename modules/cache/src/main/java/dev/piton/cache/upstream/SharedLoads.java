@@ -2,6 +2,7 @@ package dev.piton.cache.upstream;
 
 import dev.piton.api.Deadline;
 import dev.piton.api.RequestContext;
+import dev.piton.api.RequestWaits;
 import dev.piton.model.MemoryLimitException;
 import dev.piton.model.PitonException;
 import java.time.Duration;
@@ -45,7 +46,7 @@ public final class SharedLoads {
       String subject,
       boolean mayLendSlot,
       Supplier<Deadline> stallTime) {
-    try {
+    try (RequestWaits.Timer _ = RequestWaits.startTimer(RequestWaits.Cause.UPSTREAM)) {
       return SharedLoads.<@Nullable T>runLendingSlot(
           mayLendSlot && !load.isDone() && !stallTime.get().isExpired(),
           () -> awaitStall(load, deadline, stallTime) ? null : deadline.awaitResult(load, subject));

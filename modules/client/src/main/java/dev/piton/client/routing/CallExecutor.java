@@ -1,6 +1,7 @@
 package dev.piton.client.routing;
 
 import dev.piton.api.RequestContext;
+import dev.piton.api.RequestWaits;
 import dev.piton.client.protocol.ErrorBody;
 import dev.piton.client.protocol.Rpc;
 import dev.piton.client.routing.RoutingPolicy.Retry;
@@ -141,7 +142,9 @@ public final class CallExecutor {
       }
       waitNanos = Math.min(waitNanos, CANCELLATION_CHECK_NANOS);
     }
-    return completions.poll(waitNanos, TimeUnit.NANOSECONDS);
+    try (RequestWaits.Timer _ = RequestWaits.startTimer(RequestWaits.Cause.UPSTREAM)) {
+      return completions.poll(waitNanos, TimeUnit.NANOSECONDS);
+    }
   }
 
   /** Returns the response, or null if the attempt failed. Throws a rejection that ends the call. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.HistoryId;
 import dev.piton.api.RequestContext;
+import dev.piton.api.RequestWaits;
 import dev.piton.client.protocol.Headers;
 import dev.piton.client.protocol.Rpc;
 import dev.piton.model.Limits;
@@ -291,13 +292,15 @@ public final class Attempt extends InputStream {
   private void awaitSignal() throws InterruptedException, SocketTimeoutException {
     long waitStartNanos = System.nanoTime();
     long intervalNanos = isReplaceable == null ? Long.MAX_VALUE : IDLE_CHECK_NANOS;
-    while (!contentSignal.tryAcquire(
-        Math.min(Math.min(readTimeoutNanos, intervalNanos), requireRequestNanos()),
-        TimeUnit.NANOSECONDS)) {
-      long waitedNanos = System.nanoTime() - waitStartNanos;
-      if (waitedNanos >= readTimeoutNanos
-          || (isReplaceable != null && isReplaceable.getAsBoolean())) {
-        throw new SocketTimeoutException("no data for " + waitedNanos / 1_000_000 + " ms");
+    try (RequestWaits.Timer _ = RequestWaits.startTimer(RequestWaits.Cause.UPSTREAM)) {
+      while (!contentSignal.tryAcquire(
+          Math.min(Math.min(readTimeoutNanos, intervalNanos), requireRequestNanos()),
+          TimeUnit.NANOSECONDS)) {
+        long waitedNanos = System.nanoTime() - waitStartNanos;
+        if (waitedNanos >= readTimeoutNanos
+            || (isReplaceable != null && isReplaceable.getAsBoolean())) {
+          throw new SocketTimeoutException("no data for " + waitedNanos / 1_000_000 + " ms");
+        }
       }
     }
   }

@@ -2,6 +2,7 @@ package dev.piton.server.admission;
 
 import dev.piton.api.Deadline;
 import dev.piton.api.RequestContext;
+import dev.piton.api.RequestWaits;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.MemoryLimitException;
 import dev.piton.model.PitonException;
@@ -158,6 +159,12 @@ public final class Ticket implements RequestContext {
    * Returns true once {@code wait}, which takes a timeout in nanoseconds, does so by the deadline.
    */
   boolean awaitTurn(LongPredicate wait) {
+    try (RequestWaits.Timer _ = RequestWaits.startTimer(RequestWaits.Cause.ADMISSION)) {
+      return awaitWithHeartbeats(wait);
+    }
+  }
+
+  private boolean awaitWithHeartbeats(LongPredicate wait) {
     while (waitsInTurn() && !deadline.isExpired() && !Thread.currentThread().isInterrupted()) {
       if (wait.test(Math.min(HEARTBEAT_INTERVAL.toNanos(), deadline.getRemainingNanos()))) {
         restartDeadline();
@@ -568,9 +575,11 @@ public final class Ticket implements RequestContext {
         awaitTurn(nanos -> Deadline.after(Duration.ofNanos(nanos)).awaitCompletion(decision));
       }
       // The controller decides by the deadline.
-      PitonException rejection = decision.join();
-      if (rejection != null) {
-        throw rejection;
+      try (RequestWaits.Timer _ = RequestWaits.startTimer(RequestWaits.Cause.ADMISSION)) {
+        PitonException rejection = decision.join();
+        if (rejection != null) {
+          throw rejection;
+        }
       }
       controller.leaveStartWindow();
     }

@@ -1,6 +1,7 @@
 package dev.piton.server.admission;
 
 import dev.piton.api.Deadline;
+import dev.piton.api.RequestWaits;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
@@ -29,7 +30,9 @@ final class TimeSlices {
     for (long backoffNanos = MIN_BACKOFF_NANOS;
         SchedulerBacklog.countThreads() > 0 && !pauseEnd.isExpired();
         backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS)) {
-      LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(backoffNanos / 2, backoffNanos));
+      try (RequestWaits.Timer _ = RequestWaits.startTimer(RequestWaits.Cause.ADMISSION)) {
+        LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(backoffNanos / 2, backoffNanos));
+      }
     }
     sliceEnd = Deadline.after(SLICE);
   }

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.piton.api.Caller;
 import dev.piton.api.LandResult;
 import dev.piton.api.RequestContext;
+import dev.piton.api.RequestWaits;
 import dev.piton.client.protocol.ErrorBody;
 import dev.piton.client.protocol.FetchProtocol;
 import dev.piton.client.protocol.Headers;
@@ -213,6 +214,7 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
     private final String requestId;
     private final EndPoint endPoint;
     private final long startNanos = System.nanoTime();
+    private final RequestWaits waits = new RequestWaits();
     private @Nullable Caller caller;
     private @Nullable Route route;
     private @Nullable Exchange exchange;
@@ -298,11 +300,13 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
 
     @Override
     public void serve(Ticket ticket) {
+      waits.addNanos(RequestWaits.Cause.ADMISSION, System.nanoTime() - startNanos);
       runningTicket = ticket;
       runningCalls.add(this);
       try {
         ScopedValue.where(Headers.CURRENT_REQUEST_ID, requestId)
             .where(RequestContext.CURRENT, ticket)
+            .where(RequestWaits.CURRENT, waits)
             .run(() -> runEndpoint(ticket));
       } finally {
         runningCalls.remove(this);
@@ -467,6 +471,7 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
               caller == null ? null : caller.subject(),
               status,
               System.nanoTime() - startNanos,
+              waits,
               exchange == null ? 0 : exchange.getResponseBody().getSentBytes(),
               exchange == null ? null : exchange.getOutcome(),
               exchange == null ? null : exchange.getReadRecord(),

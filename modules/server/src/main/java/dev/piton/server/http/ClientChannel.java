@@ -1,5 +1,6 @@
 package dev.piton.server.http;
 
+import dev.piton.api.RequestWaits;
 import java.io.IOException;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
@@ -166,7 +167,7 @@ final class ClientChannel {
     }
     long stalledSinceNanos = System.nanoTime() - stalledNanos;
     wait = new Wait(completion, stalledSinceNanos);
-    try {
+    try (RequestWaits.Timer _ = RequestWaits.startTimer(RequestWaits.Cause.CLIENT)) {
       checkIsOpen();
       completion.get(TIMEOUT.toNanos() - stalledNanos, TimeUnit.NANOSECONDS);
     } catch (ExecutionException | TimeoutException e) {

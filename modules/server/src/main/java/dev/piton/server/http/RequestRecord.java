@@ -1,5 +1,6 @@
 package dev.piton.server.http;
 
+import dev.piton.api.RequestWaits;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,7 @@ public record RequestRecord(
     @Nullable String subject,
     int status,
     long durationNanos,
+    RequestWaits waits,
     long sentBytes,
     @Nullable String outcome,
     @Nullable ReadRecord read,

@@ -2,6 +2,7 @@ package dev.piton.server.observability;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.api.RequestWaits;
 import dev.piton.client.protocol.ErrorBody;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
@@ -22,6 +23,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
@@ -136,6 +138,12 @@ public final class RequestObserver implements Consumer<RequestRecord> {
     return ++windowLineCount <= MAX_FAILED_OR_SLOW_LINES_PER_SECOND;
   }
 
+  /** Returns null, which the log omits, below a millisecond. */
+  private static @Nullable Long findWaitMillis(RequestRecord request, RequestWaits.Cause cause) {
+    long waitMillis = TimeUnit.NANOSECONDS.toMillis(request.waits().getNanos(cause));
+    return waitMillis == 0 ? null : waitMillis;
+  }
+
   private static void logRequest(LoggingEventBuilder line, String endpoint, RequestRecord request) {
     // The URL of a request that was not understood may hold a misplaced token, and its error quotes
     // it.
@@ -156,6 +164,10 @@ public final class RequestObserver implements Consumer<RequestRecord> {
         .addKeyValue("subject", request.subject())
         .addKeyValue("status", request.status())
         .addKeyValue("duration_ms", TimeUnit.NANOSECONDS.toMillis(request.durationNanos()))
+        .addKeyValue("admission_wait_ms", findWaitMillis(request, RequestWaits.Cause.ADMISSION))
+        .addKeyValue("main_wait_ms", findWaitMillis(request, RequestWaits.Cause.MAIN))
+        .addKeyValue("upstream_wait_ms", findWaitMillis(request, RequestWaits.Cause.UPSTREAM))
+        .addKeyValue("client_wait_ms", findWaitMillis(request, RequestWaits.Cause.CLIENT))
         .addKeyValue("sent_bytes", request.sentBytes())
         .addKeyValue(
             "error",

@@ -58,6 +58,12 @@ class JobDiagnosticsTest {
                           .assertExitCode(4)
                           .stderr()))
           .allMatch(error -> error.contains("last_known=" + tip));
+      Polling.waitUntil(
+          "a log line of the checkout's wait for main",
+          () ->
+              Files.readAllLines(log).stream()
+                  .anyMatch(
+                      line -> line.contains("\"status\":503") && line.contains("main_wait_ms")));
     }
   }
 }

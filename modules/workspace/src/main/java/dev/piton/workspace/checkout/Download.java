@@ -8,6 +8,7 @@ import dev.piton.api.ObjectSource;
 import dev.piton.api.PrefetchedTrees;
 import dev.piton.api.Repository;
 import dev.piton.api.RequestContext;
+import dev.piton.api.RequestWaits;
 import dev.piton.api.Revision;
 import dev.piton.api.Tip;
 import dev.piton.api.TipBundle;
@@ -198,7 +199,9 @@ public final class Download implements AutoCloseable {
 
   private TipBundle awaitBundle() {
     if (RequestContext.CURRENT.isBound()) {
-      return RequestContext.CURRENT.get().awaitWhileIdle(requireNonNull(mainTip), "main");
+      try (RequestWaits.Timer _ = RequestWaits.startTimer(RequestWaits.Cause.MAIN)) {
+        return RequestContext.CURRENT.get().awaitWhileIdle(requireNonNull(mainTip), "main");
+      }
     }
     try {
       return requireNonNull(mainTip).get();
