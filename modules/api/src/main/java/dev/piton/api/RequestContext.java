@@ -29,6 +29,9 @@ public interface RequestContext {
   /** Starts the caller's timeout again, after the request's content has made progress. */
   default void restartDeadline() {}
 
+  /** Moves the deadline to at least {@code timeout} from now, for work with a longer timeout. */
+  default void grantTimeout(Duration timeout) {}
+
   /**
    * Waits for capacity to work with the upstream, which the request keeps until it ends. Call it
    * before claiming a load that others may join, since they hold that capacity while they wait.

@@ -114,6 +114,11 @@ public final class Ticket implements RequestContext {
     deadline = Deadline.after(request.getTimeout());
   }
 
+  @Override
+  public void grantTimeout(Duration timeout) {
+    extendDeadline(Math.max(0, timeout.toNanos() - deadline.getRemainingNanos()));
+  }
+
   /**
    * Reports that the response has reached {@code sentBytes}. The caller's timeout only bounds the
    * wait for its start, so the next part gets the default.

@@ -1,6 +1,7 @@
 package dev.piton.store.land;
 
 import dev.piton.api.Deadline;
+import dev.piton.api.RequestContext;
 import dev.piton.model.PitonException;
 import dev.piton.store.replication.LogClient;
 import dev.piton.store.replication.StoreCounters;
@@ -62,13 +63,17 @@ public final class Admission {
     return largeWrites::release;
   }
 
-  /** Returns the action that ends the write; throws OVERLOADED if there is no capacity for it. */
+  /**
+   * Returns the action that ends the write; throws OVERLOADED if there is no capacity for it. The
+   * timeout of a large write starts here, so its wait does not count against its work.
+   */
   Runnable admitWrite(long fileCount) {
     if (isLarge(fileCount)) {
       if (!Deadline.after(LARGE_WRITE_WAIT).acquirePermits(largeWrites, 1)) {
         throw counters.shedRequest(
             "another write of more than " + MAX_SMALL_FILE_COUNT + " files is in progress");
       }
+      RequestContext.getCurrent().grantTimeout(computeTimeout(fileCount));
       return largeWrites::release;
     }
     if (!writes.tryAcquire()) {

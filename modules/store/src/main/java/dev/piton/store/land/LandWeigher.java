@@ -59,17 +59,26 @@ final class LandWeigher {
       if (e.getCode() == ErrorCode.NOT_FOUND) {
         return 0;
       }
+      if (e.getCode() == ErrorCode.UNAVAILABLE
+          && RequestContext.getCurrent().getDeadline().isExpired()) {
+        throw PitonException.overloaded("the land waited for a processor until its deadline");
+      }
       throw e;
     }
-    if (Admission.isLarge(stack.countFiles())) {
-      return Math.max(stack.countFiles(), Limits.MAX_CHANGE_DIRECTORY_COUNT);
+    long weight = stack.countFiles();
+    if (!Admission.isLarge(weight)) {
+      weight = weighPaths(stack, request.requireUnchanged());
     }
+    // The exact weight of a large stack is unknown, so it gets the timeout of the deepest one.
+    return Admission.isLarge(weight) ? Math.max(weight, Limits.MAX_CHANGE_DIRECTORY_COUNT) : weight;
+  }
+
+  private long weighPaths(DraftStack stack, List<RepositoryPath> landerPaths) {
     // A guard has at least one character and a separator.
     long maxGuardCount =
         stack.drafts().stream().mapToLong(draft -> getUnparsedGuardBytes(draft) / 2).sum();
     return Math.min(maxGuardCount, Limits.MAX_CHANGE_FILE_COUNT)
-        + measureWithinLimits(
-            () -> measureStack(stack, request.requireUnchanged()), Limits.MAX_CHANGE_FILE_COUNT);
+        + measureWithinLimits(() -> measureStack(stack, landerPaths), Limits.MAX_CHANGE_FILE_COUNT);
   }
 
   /**
@@ -86,9 +95,13 @@ final class LandWeigher {
     }
   }
 
+  /** Stops once the stack is large: the rest of its paths would not change its admission. */
   private ChangeSize measureStack(DraftStack stack, List<RepositoryPath> landerPaths) {
     ChangeSize size = new ChangeSize().addPaths(landerPaths);
     for (Header draft : stack.drafts()) {
+      if (Admission.isLarge(size.getWeight())) {
+        break;
+      }
       FileList files = draft.changeset().files();
       Text guards = draft.changeset().description().requireUnchanged();
       int permitCount = files.pages().isEmpty() && guards instanceof Text.Inline ? 0 : 1;
@@ -98,7 +111,7 @@ final class LandWeigher {
             "the store is reading the paths of " + MAX_READER_COUNT + " other drafts");
       }
       try {
-        size.addPaths(() -> iteratePaths(files));
+        size.addPaths(() -> iteratePaths(files, size));
         if (getUnparsedGuardBytes(draft) == 0) {
           size.addPaths(Text.parsePaths(objects.readText(guards)));
         }
@@ -109,11 +122,12 @@ final class LandWeigher {
     return size;
   }
 
-  private Iterator<RepositoryPath> iteratePaths(FileList files) {
+  private Iterator<RepositoryPath> iteratePaths(FileList files, ChangeSize size) {
     return StreamSupport.stream(
             Spliterators.spliteratorUnknownSize(
                 files.iterateFiles(objects::readObject), Spliterator.ORDERED),
             false)
+        .takeWhile(_ -> !Admission.isLarge(size.getWeight()))
         .map(FileChange::path)
         .iterator();
   }

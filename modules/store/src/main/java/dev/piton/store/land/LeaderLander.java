@@ -152,7 +152,7 @@ final class LeaderLander implements AutoCloseable {
     Digest fingerprint = RequestDigests.computeFingerprint(request);
     // A rejection of stale state is evaluated twice, which would cost more than this read index.
     if (isLarge) {
-      logClient.awaitReadIndex();
+      logClient.awaitReadIndex(deadline);
     }
     boolean isStateCurrent = isLarge;
     do {
@@ -195,7 +195,7 @@ final class LeaderLander implements AutoCloseable {
         return result;
       }
       if (!isStateCurrent) {
-        logClient.awaitReadIndex();
+        logClient.awaitReadIndex(deadline);
         isStateCurrent = true;
       }
     } while (!deadline.isExpired());

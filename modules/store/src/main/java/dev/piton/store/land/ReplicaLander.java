@@ -7,6 +7,7 @@ import dev.piton.api.LandRejections;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.api.RequestContext;
+import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
 import dev.piton.store.replication.LeaderRouter;
 import dev.piton.store.replication.LogClient;
@@ -65,6 +66,9 @@ public final class ReplicaLander implements AutoCloseable {
     try {
       return weigher.computeWeight(request);
     } catch (PitonException e) {
+      if (e.getCode() == ErrorCode.OVERLOADED) {
+        throw e;
+      }
       return 0;
     }
   }

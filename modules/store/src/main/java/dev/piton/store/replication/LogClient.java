@@ -230,11 +230,22 @@ public final class LogClient {
 
   /** Returns once everything that was committed before the call has been applied here. */
   public void awaitReadIndex() {
+    awaitReadIndex(Deadline.after(Duration.ZERO));
+  }
+
+  /**
+   * As {@link #awaitReadIndex()}, for a write. While this store leads, no other one could serve it,
+   * so it waits until {@code writeDeadline} too.
+   */
+  public void awaitReadIndex(Deadline writeDeadline) {
     Deadline deadline = Deadline.after(LEADER_TIMEOUT);
     while (true) {
       Optional<String> leaderId = log.getLeaderId();
       CompletableFuture<Long> readIndex = log.readIndex();
       boolean isDone = awaitUnderLeader(readIndex, leaderId, deadline);
+      while (!isDone && deadline.isExpired() && !writeDeadline.isExpired() && isLeader()) {
+        isDone = Deadline.after(RETRY_INTERVAL).awaitCompletion(readIndex);
+      }
       if (isDone && !readIndex.isCompletedExceptionally()) {
         return;
       }
