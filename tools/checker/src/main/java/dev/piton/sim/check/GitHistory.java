@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.FileMode;
 import org.eclipse.jgit.lib.ObjectId;
@@ -80,6 +81,21 @@ final class GitHistory implements AutoCloseable {
 
   PathTotals summarize(String path, long sequence) {
     return summarizeEntry(path, findEntry(path, sequence));
+  }
+
+  /** Passes on every file and submodule at or under {@code path}. */
+  void visitFiles(String path, long sequence, BiConsumer<String, ModelFile> visitor) {
+    visitEntry(path, findEntry(path, sequence), visitor);
+  }
+
+  private void visitEntry(
+      String path, @Nullable Entry entry, BiConsumer<String, ModelFile> visitor) {
+    ModelFile file = toFileVersion(entry);
+    if (file != null) {
+      visitor.accept(path, file);
+    }
+    readChildren(entry)
+        .forEach((name, child) -> visitEntry(PathRules.joinPath(path, name), child, visitor));
   }
 
   /** Returns the files that the commit at {@code sequence} added, changed or deleted. */

@@ -59,7 +59,7 @@ public final class HistoryChecker {
   private HistoryChecker(HistoryIndex index, GitHistory git, ClockAssumptions bounds) {
     this.index = index;
     model = new MainModel(git, index);
-    reads = new ReadModel(model, new BlameModel(model, git));
+    reads = new ReadModel(model, new BlameModel(model, git), new SampleModel(model, git));
     sends = TipWindows.Sends.of(index, model);
     Duration maxError = bounds.maxError();
     clockErrorMicros =

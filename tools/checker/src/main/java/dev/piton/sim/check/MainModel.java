@@ -15,7 +15,9 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -124,6 +126,20 @@ final class MainModel {
     long contentHash = ContentDigest.hashContent(content);
     contentByHash.put(contentHash, content);
     return new Edited(before == null ? Mode.FILE : before.mode(), contentHash, edit, base);
+  }
+
+  long getOrigin() {
+    return origin;
+  }
+
+  /** Returns the files that a changeset after the origin touched. */
+  Set<String> getTouchedFiles() {
+    return fileVersions.keySet();
+  }
+
+  /** Returns the ascending sequences that touched one of {@link #getTouchedFiles}. */
+  Set<Long> getFileTouches(String file) {
+    return Objects.requireNonNull(fileVersions.get(file)).keySet();
   }
 
   long getImportedCount() {

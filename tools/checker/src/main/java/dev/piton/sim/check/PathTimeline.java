@@ -29,6 +29,10 @@ final class PathTimeline {
     differences[offset + 2] = total.entryCount();
   }
 
+  int getTouchCount() {
+    return size;
+  }
+
   /** Returns the sum of all touches through {@code sequence}. */
   PathTotals getDifference(long sequence) {
     int offset = (countTouches(sequence) - 1) * FIELD_COUNT;

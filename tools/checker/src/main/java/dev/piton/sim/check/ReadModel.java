@@ -24,8 +24,10 @@ final class ReadModel {
 
   private final MainModel model;
   private final BlameModel blame;
+  private final SampleModel samples;
 
-  ReadModel(MainModel model, BlameModel blame) {
+  ReadModel(MainModel model, BlameModel blame, SampleModel samples) {
+    this.samples = samples;
     this.model = model;
     this.blame = blame;
   }
@@ -82,7 +84,7 @@ final class ReadModel {
             : "path=" + path + " is absent";
       }
     }
-    if (read.operation() == Operation.CHECKOUT) {
+    if (read.operation().selectsPaths()) {
       return outcome == Outcome.OK ? findCheckoutError(read, sequence) : describeRejection(read);
     }
     String path = read.paths().getFirst();
@@ -103,9 +105,14 @@ final class ReadModel {
   }
 
   private @Nullable String findCheckoutError(Read read, long sequence) {
+    Integer sample = read.large() == null ? null : read.large().plan().findSample();
     PathTotals expected = PathTotals.EMPTY;
     for (String path : PathRules.removeOverlaps(read.paths())) {
-      expected = expected.plus(model.summarize(path, sequence));
+      expected =
+          expected.plus(
+              sample == null
+                  ? model.summarize(path, sequence)
+                  : samples.summarize(path, sample, sequence));
     }
     return expected.describeDifference(read.digest(), read.fileCount());
   }

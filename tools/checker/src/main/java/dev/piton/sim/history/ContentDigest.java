@@ -2,6 +2,7 @@ package dev.piton.sim.history;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.piton.sim.trace.ReadPlan;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -40,6 +41,12 @@ public final class ContentDigest {
     sizeBytes += fileSizeBytes;
   }
 
+  /** Adds a file that a large job listed and did not read. */
+  public void addName(String path) {
+    sum += hashName(path);
+    fileCount++;
+  }
+
   public long getSum() {
     return sum;
   }
@@ -60,6 +67,15 @@ public final class ContentDigest {
           case SYMLINK -> 3;
         };
     return mixBits(mixBits(hashText(path) + modeCode) ^ contentHash);
+  }
+
+  public static long hashName(String path) {
+    return mixBits(hashText(path));
+  }
+
+  /** Whether a large job with {@link ReadPlan#sample} reads the file at {@code path}. */
+  public static boolean isInSample(String path, int sample) {
+    return Long.remainderUnsigned(hashName(path), ReadPlan.SAMPLE_COUNT) == sample;
   }
 
   /** Returns the 64-bit FNV-1a hash of the characters. */

@@ -3,6 +3,7 @@ package dev.piton.sim.history;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.piton.sim.trace.Operation;
+import dev.piton.sim.trace.ReadPlan;
 import dev.piton.sim.trace.ScriptedEdit;
 import java.util.List;
 import java.util.Locale;
@@ -74,11 +75,12 @@ public sealed interface HistoryRecord {
   }
 
   /**
-   * A checkout, cat or blame.
+   * A checkout, cat, blame or large job.
    *
    * @param pinnedSequence the changeset that was asked for; null for a read of main
    * @param digest the {@link ContentDigest} sum for a checkout, and the content hash for a cat
    * @param blameRanges a line count and a sequence for each range, in turn
+   * @param large present exactly for a large job
    */
   record Read(
       Call call,
@@ -89,8 +91,39 @@ public sealed interface HistoryRecord {
       long digest,
       long fileCount,
       long sizeBytes,
-      long @Nullable [] blameRanges)
-      implements Job {}
+      long @Nullable [] blameRanges,
+      @Nullable Large large)
+      implements Job {
+    public Read(
+        Call call,
+        Operation operation,
+        List<String> paths,
+        @Nullable Long pinnedSequence,
+        @Nullable Position position,
+        long digest,
+        long fileCount,
+        long sizeBytes,
+        long @Nullable [] blameRanges) {
+      this(
+          call,
+          operation,
+          paths,
+          pinnedSequence,
+          position,
+          digest,
+          fileCount,
+          sizeBytes,
+          blameRanges,
+          null);
+    }
+  }
+
+  /**
+   * What only a large job records.
+   *
+   * @param readingMicros the last part of the call, after the checkout or mount had exited
+   */
+  record Large(ReadPlan plan, long readingMicros) {}
 
   /**
    * A change, over all its attempts.

@@ -6,6 +6,7 @@ import dev.piton.sim.history.HistoryRecord.Job;
 import dev.piton.sim.history.HistoryRecord.Merge;
 import dev.piton.sim.history.HistoryRecord.Read;
 import dev.piton.sim.report.Report.FaultResult;
+import dev.piton.sim.trace.Operation;
 import dev.piton.sim.trace.TraceEvent;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -46,6 +47,10 @@ final class FaultImpact {
       return;
     }
     latencies.addJob(job);
+    // A large job takes seconds without any fault.
+    if (job.operation() == Operation.LARGE) {
+      return;
+    }
     long second = (call.dueMicros() - fault.startMicros()) / SECOND_MICROS;
     jobCounts.merge(second, 1L, Long::sum);
     if (!call.outcome().hasResult() || call.endMicros() - call.dueMicros() > SLOW_JOB_MICROS) {

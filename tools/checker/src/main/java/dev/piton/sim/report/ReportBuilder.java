@@ -11,6 +11,7 @@ import dev.piton.sim.history.HistoryRecord.DraftRead;
 import dev.piton.sim.history.HistoryRecord.End;
 import dev.piton.sim.history.HistoryRecord.Fault;
 import dev.piton.sim.history.HistoryRecord.Job;
+import dev.piton.sim.history.HistoryRecord.Large;
 import dev.piton.sim.history.HistoryRecord.Merge;
 import dev.piton.sim.history.HistoryRecord.NodeExit;
 import dev.piton.sim.history.HistoryRecord.Observation;
@@ -33,6 +34,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Checks histories and summarizes the last run among them. */
 public final class ReportBuilder {
@@ -42,7 +44,7 @@ public final class ReportBuilder {
   private static final double MIN_RESULT_FRACTION_WITH_FAULTS = 0.5;
   static final double MIN_RESULT_FRACTION = 0.999;
   private static final double MAX_START_DELAY_MILLIS = 10;
-  private static final int MAX_NAME_COUNT = 50;
+  private static final int MAX_NAME_COUNT = 250;
 
   private final List<FaultImpact> faults = new ArrayList<>();
   private final List<NodeExit> nodeExits = new ArrayList<>();
@@ -134,7 +136,9 @@ public final class ReportBuilder {
       if (call.cold()) {
         addToSet(groups, "cold_host", job);
       }
-      if (read.pinnedSequence() != null) {
+      if (read.large() != null) {
+        addLargeJob(read, read.large(), segment);
+      } else if (read.pinnedSequence() != null) {
         addToSet(groups, "pinned", job);
       } else if (read.operation() == Operation.CHECKOUT) {
         boolean small = isSmallTipCheckout(read);
@@ -163,6 +167,23 @@ public final class ReportBuilder {
     if (!call.outcome().hasResult() && call.error() != null) {
       // Ids, ports and durations would make every message distinct.
       addCount(ERRORS, call.error().replaceAll("[0-9a-f]{16,}|[0-9]+", "N"));
+    }
+  }
+
+  private void addLargeJob(Read read, Large large, @Nullable String segment) {
+    String kind =
+        "large/" + large.plan().reads().getWireName() + "/" + large.plan().via().getWireName();
+    addToSet(groups, kind, read);
+    if (segment != null) {
+      addToSet(groups, limitName(groups, segment + "/" + kind), read);
+    }
+    // A job without a result has no file count.
+    if (read.call().outcome() == Outcome.OK) {
+      String size =
+          read.fileCount() <= 10_000
+              ? "to_10k"
+              : read.fileCount() <= 30_000 ? "to_30k" : "over_30k";
+      addToSet(groups, kind + "/" + size, read);
     }
   }
 

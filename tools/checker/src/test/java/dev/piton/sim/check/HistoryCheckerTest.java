@@ -22,6 +22,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piton.sim.SimJson;
+import dev.piton.sim.history.ContentDigest;
 import dev.piton.sim.history.HistoryRecord;
 import dev.piton.sim.history.HistoryRecord.Fault;
 import dev.piton.sim.history.HistoryRecord.Merge;
@@ -33,6 +34,8 @@ import dev.piton.sim.order.ClockAssumptions;
 import dev.piton.sim.report.Report;
 import dev.piton.sim.report.Report.Latency;
 import dev.piton.sim.report.ReportBuilder;
+import dev.piton.sim.trace.Operation;
+import dev.piton.sim.trace.ReadPlan;
 import dev.piton.sim.trace.ScriptedEdit;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -78,6 +81,49 @@ class HistoryCheckerTest {
                     4,
                     Map.of("a/x", getAddedText(WRITE_X), "b/y", getAddedText(WRITE_Y)))))
         .isEmpty();
+  }
+
+  @Test
+  void checksContentOfSampleAndNamesOfOtherFiles() throws IOException {
+    String text = getAddedText(WRITE_X);
+    for (int sample = 0; sample < ReadPlan.SAMPLE_COUNT; sample++) {
+      Merge merge = createLanded(20, 2, 3, WRITE_X);
+      assertThat(
+              findViolations(
+                  3,
+                  createLarge(10, 2, sample, "a/x", SECOND_TEXT),
+                  merge,
+                  createLarge(40, 3, sample, "a/x", text)))
+          .isEmpty();
+      assertThat(findViolations(3, merge, createLarge(40, 3, sample, "a/x", SECOND_TEXT)))
+          .isEqualTo(
+              ContentDigest.isInSample("a/x", sample) ? List.of(Promise.EXACT_CONTENT) : List.of());
+      assertThat(findViolations(3, merge, createLarge(40, 3, sample, "a/z", text)))
+          .containsExactly(Promise.EXACT_CONTENT);
+    }
+  }
+
+  /** Returns a job that selected {@code a}, and found one file there. */
+  private static Read createLarge(
+      long startMillis, long sequence, int sample, String path, String text) {
+    ContentDigest digest = new ContentDigest();
+    if (ContentDigest.isInSample(path, sample)) {
+      digest.addFile(path, ContentDigest.Mode.FILE, ScriptedHistory.hashText(text), 0);
+    } else {
+      digest.addName(path);
+    }
+    return new Read(
+        ScriptedHistory.createCall(startMillis, Outcome.OK),
+        Operation.LARGE,
+        List.of("a"),
+        null,
+        ScriptedHistory.createPosition(sequence),
+        digest.getSum(),
+        1,
+        0,
+        null,
+        new HistoryRecord.Large(
+            new ReadPlan(ReadPlan.Pattern.TENTH, ReadPlan.Access.MOUNT, sample), 0));
   }
 
   @Test

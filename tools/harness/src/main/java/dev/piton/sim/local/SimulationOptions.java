@@ -4,6 +4,7 @@ import dev.piton.model.PitonException;
 import dev.piton.sim.OptionRanges;
 import dev.piton.sim.network.RegionDelays;
 import dev.piton.sim.run.JobMode;
+import dev.piton.sim.trace.ReadPlan.Access;
 import dev.piton.sim.trace.TraceEvent;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param executable the distribution's {@code bin/piton}
  * @param jobMode if reads are processes, so are hosts; otherwise both share this JVM
+ * @param largeJobAccess null follows the trace
  * @param hostCacheBytes null for a tenth of the compressed tip, as far as the heap allows
  * @param workDirectory an empty directory for the cluster and the jobs' files
  * @param observesMain whether a {@link dev.piton.sim.run.MainObserver} runs during the trace
@@ -35,6 +37,7 @@ public record SimulationOptions(
     boolean observesMain,
     Duration warmUp,
     JobMode jobMode,
+    @Nullable Access largeJobAccess,
     @Nullable Long hostCacheBytes,
     @Nullable Duration maxRateP99) {
   public SimulationOptions {

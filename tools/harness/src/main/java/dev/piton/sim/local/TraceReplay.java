@@ -95,7 +95,8 @@ record TraceReplay(
             new Replay(
                 runner,
                 startMicros,
-                options.jobMode().usesProcesses() ? MAX_PROCESS_JOB_COUNT : MAX_PACKED_JOB_COUNT);
+                options.jobMode().usesProcesses() ? MAX_PROCESS_JOB_COUNT : MAX_PACKED_JOB_COUNT,
+                options.largeJobAccess());
         TraceReader trace = new TraceReader(options.trace())) {
       for (TraceEvent event = trace.readEvent();
           event != null && !isAborted.getAsBoolean();

@@ -2,6 +2,7 @@ package dev.piton.sim.machine;
 
 import dev.piton.config.HostPort;
 import dev.piton.sim.run.JobMode;
+import dev.piton.sim.trace.ReadPlan.Access;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param start time 0 of the trace, equal on every machine
  * @param workDirectory an empty directory for the jobs' files
+ * @param largeJobAccess null follows the trace
  * @param clockListener where this machine responds to clock probes
  * @param clockReferences the listeners that this machine probes, if it runs jobs
  */
@@ -27,5 +29,6 @@ public record MachineOptions(
     Path workDirectory,
     Duration warmUp,
     JobMode jobMode,
+    @Nullable Access largeJobAccess,
     @Nullable HostPort clockListener,
     List<HostPort> clockReferences) {}

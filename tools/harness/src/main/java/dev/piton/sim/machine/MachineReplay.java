@@ -160,7 +160,8 @@ public final class MachineReplay {
           Duration.ofNanos(warmUpMicros * 1000));
       RunClock.sleepUntil(startMicros - 1_500_000);
       runner.prepareHosts(hosts.values(), totals.maxLag());
-      try (Replay replay = new Replay(runner, startMicros, MAX_JOB_COUNT)) {
+      try (Replay replay =
+          new Replay(runner, startMicros, MAX_JOB_COUNT, options.largeJobAccess())) {
         for (TraceEvent.Job job : jobs) {
           replay.startJob(requireNonNull(hosts.get(job.host())), job);
         }

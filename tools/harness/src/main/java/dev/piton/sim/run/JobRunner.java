@@ -79,10 +79,9 @@ public final class JobRunner {
   }
 
   /** Records a job that the load generator could not start. */
-  void skipJob(SimulatedHost host, TraceEvent.Job job, long dueMicros) {
+  void skipJob(SimulatedHost host, TraceEvent.Job job, long dueMicros, String reason) {
     JobAttempt attempt = new JobAttempt(host, job, Phase.REPLAY, dueMicros);
-    history.writeRecord(
-        createUnsentRecord(attempt, job, "the load generator has too many jobs in flight"));
+    history.writeRecord(createUnsentRecord(attempt, job, reason));
   }
 
   private Job createUnsentRecord(JobAttempt attempt, TraceEvent.Job job, String reason) {

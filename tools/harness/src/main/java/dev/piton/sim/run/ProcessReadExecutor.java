@@ -11,6 +11,7 @@ import dev.piton.sim.SimJson;
 import dev.piton.sim.history.ContentDigest;
 import dev.piton.sim.history.HistoryRecord.Position;
 import dev.piton.sim.trace.Operation;
+import dev.piton.sim.trace.ReadPlan;
 import dev.piton.sim.trace.TraceEvent;
 import java.io.IOException;
 import java.io.InputStream;
@@ -68,6 +69,26 @@ public final class ProcessReadExecutor implements ReadExecutor, AutoCloseable {
     }
   }
 
+  /** A large job has hashed what it read. Its files go at once, before the kernel writes them. */
+  private record LargeInspection(LargeJob.Result result, Path jobDirectory) implements Inspection {
+    @Override
+    public Response inspectResponse() throws IOException, InterruptedException {
+      Process removal =
+          new ProcessBuilder("nice", "-n", "19", "rm", "-rf", "--", jobDirectory.toString())
+              .redirectError(ProcessBuilder.Redirect.INHERIT)
+              .start();
+      if (removal.waitFor() != 0) {
+        throw new IOException("cannot delete directory=" + jobDirectory);
+      }
+      return result.response();
+    }
+
+    @Override
+    public LargeJob.Result findResult() {
+      return result;
+    }
+  }
+
   private final Path executable;
   private final boolean usesMounts;
   private final @Nullable JobContainer container;
@@ -108,7 +129,7 @@ public final class ProcessReadExecutor implements ReadExecutor, AutoCloseable {
             .toList();
     this.workDirectory = Files.createDirectories(workDirectory).toRealPath();
     if (container != null
-        && runCommand(List.of("/bin/sh", "-c", ":"), "", this.workDirectory) != 0) {
+        && runCommand(container, List.of("/bin/sh", "-c", ":"), "", this.workDirectory) != 0) {
       throw PitonException.invalidRequest(
           "jobs=container needs root or user namespaces: " + readError(this.workDirectory));
     }
@@ -119,12 +140,13 @@ public final class ProcessReadExecutor implements ReadExecutor, AutoCloseable {
     return container == null ? 0 : spawner.getOwnCpuSeconds();
   }
 
-  private int runCommand(List<String> command, String url, Path directory)
+  private int runCommand(
+      @Nullable JobContainer jobContainer, List<String> command, String url, Path directory)
       throws IOException, InterruptedException {
     List<String> environment = new ArrayList<>(sharedEnvironment);
     environment.add("PITON_URL=" + url);
     return spawner.runProcess(
-        container == null ? command : container.wrapCommand(command, directory, url),
+        jobContainer == null ? command : jobContainer.wrapCommand(command, directory, url),
         environment,
         directory);
   }
@@ -140,17 +162,35 @@ public final class ProcessReadExecutor implements ReadExecutor, AutoCloseable {
       throws IOException, InterruptedException {
     Path jobDirectory =
         Files.createDirectory(workDirectory.resolve(Long.toString(jobCounter.incrementAndGet())));
+    ReadPlan plan = read.plan();
     List<String> command = beginCommand(read, pinned);
-    read.paths().forEach(path -> command.add(path.isEmpty() ? "." : path));
+    if (plan == null || plan.via() != ReadPlan.Access.LAZY_MOUNT) {
+      read.paths().forEach(path -> command.add(path.isEmpty() ? "." : path));
+    }
+    // A mount outside a container would outlive its job.
+    JobContainer jobContainer =
+        container == null && plan != null && plan.via().isMount()
+            ? JobContainer.of(executable)
+            : container;
     int exitCode;
     runningJobCount.incrementAndGet();
     try {
-      exitCode = runCommand(command, Objects.requireNonNull(host.getUrl()), jobDirectory);
+      exitCode =
+          runCommand(
+              jobContainer,
+              plan == null
+                  ? command
+                  : LargeJob.wrapCommand(executable, plan, read.paths(), command),
+              host.getUrl(),
+              jobDirectory);
     } finally {
       runningJobCount.decrementAndGet();
     }
     if (exitCode == 0) {
-      return () -> inspectAtLowPriority(read.operation(), jobDirectory);
+      return plan == null
+          ? () -> inspectAtLowPriority(read.operation(), jobDirectory)
+          : new LargeInspection(
+              LargeJob.readResult(jobDirectory.resolve(ProcessSpawner.OUTPUT_FILE)), jobDirectory);
     }
     String message = readError(jobDirectory);
     FileOperations.deleteRecursively(jobDirectory);
@@ -176,8 +216,7 @@ public final class ProcessReadExecutor implements ReadExecutor, AutoCloseable {
               executable.toString(),
               Objects.toString(pinned, "main")));
     }
-    List<String> command =
-        new ArrayList<>(List.of(executable.toString(), read.operation().getWireName()));
+    List<String> command = new ArrayList<>(List.of(executable.toString(), getCommandName(read)));
     if (read.operation() != Operation.CAT) {
       command.add("--json");
     }
@@ -185,10 +224,17 @@ public final class ProcessReadExecutor implements ReadExecutor, AutoCloseable {
       command.add("--rev=" + pinned);
     }
     command.add("--");
-    if (read.operation() == Operation.CHECKOUT) {
-      command.add("files");
+    if (read.operation().selectsPaths()) {
+      command.add(LargeJob.DIRECTORY);
     }
     return command;
+  }
+
+  private static String getCommandName(TraceEvent.Read read) {
+    ReadPlan plan = read.plan();
+    return plan == null
+        ? read.operation().getWireName()
+        : plan.via().isMount() ? "mount" : "checkout";
   }
 
   /** The deadline keeps a host that is never idle from filling its disk. */
@@ -225,9 +271,7 @@ public final class ProcessReadExecutor implements ReadExecutor, AutoCloseable {
       return new Response(null, hashFile(output, Files.size(output)), 1, Files.size(output), null);
     }
     JsonNode json = SimJson.MAPPER.readTree(output);
-    Position position =
-        new Position(
-            json.required("sequence").longValue(), json.required("changeset").stringValue());
+    Position position = toPosition(json);
     if (operation == Operation.BLAME) {
       long[] ranges =
           json.required("ranges")
@@ -240,9 +284,14 @@ public final class ProcessReadExecutor implements ReadExecutor, AutoCloseable {
       return new Response(position, 0, 0, 0, ranges);
     }
     ContentDigest digest =
-        CheckoutInspector.consumeDirectory(jobDirectory.resolve("files"), yieldToJobs);
+        CheckoutInspector.consumeDirectory(jobDirectory.resolve(LargeJob.DIRECTORY), yieldToJobs);
     return new Response(
         position, digest.getSum(), digest.getFileCount(), digest.getSizeBytes(), null);
+  }
+
+  static Position toPosition(JsonNode json) {
+    return new Position(
+        json.required("sequence").longValue(), json.required("changeset").stringValue());
   }
 
   private static long hashFile(Path file, long sizeBytes) throws IOException {

@@ -25,6 +25,11 @@ public interface ReadExecutor {
   /** The part of a read that is not timed, such as hashing the files that it wrote. */
   interface Inspection {
     Response inspectResponse() throws IOException, InterruptedException;
+
+    /** Returns the times of a job that measured them itself. */
+    default LargeJob.@Nullable Result findResult() {
+      return null;
+    }
   }
 
   /**

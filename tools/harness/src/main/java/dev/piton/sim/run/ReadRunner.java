@@ -3,15 +3,15 @@ package dev.piton.sim.run;
 import dev.piton.api.Repository;
 import dev.piton.model.ChangesetId;
 import dev.piton.sim.history.HistoryRecord.Call;
+import dev.piton.sim.history.HistoryRecord.Large;
 import dev.piton.sim.history.HistoryRecord.Position;
 import dev.piton.sim.history.HistoryRecord.Read;
 import dev.piton.sim.history.Outcome;
-import dev.piton.sim.trace.Operation;
 import dev.piton.sim.trace.TraceEvent;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
-/** Runs checkouts, cats and blames. Thread-safe. */
+/** Runs checkouts, cats, blames and large jobs. Thread-safe. */
 record ReadRunner(ReadExecutor reads, KnownChangesets knownChangesets) {
   Read runRead(JobAttempt attempt, Repository repository, TraceEvent.Read read) {
     Long pinned = findPinnedSequence(attempt, read);
@@ -20,8 +20,12 @@ record ReadRunner(ReadExecutor reads, KnownChangesets knownChangesets) {
       ChangesetId pinnedId = pinned == null ? null : knownChangesets.resolveId(repository, pinned);
       ReadExecutor.Inspection inspection =
           reads.runRead(attempt.getHost(), repository, read, pinnedId);
-      Call call = attempt.finishCall(Outcome.OK, null);
-      if (read.operation() == Operation.CHECKOUT) {
+      LargeJob.Result result = inspection.findResult();
+      Call call =
+          result == null
+              ? attempt.finishCall(Outcome.OK, null)
+              : attempt.finishCall(result.endMicros(), Outcome.OK, null);
+      if (read.operation().selectsPaths()) {
         attempt.getHost().markWarm();
       }
       ReadExecutor.Response response = inspection.inspectResponse();
@@ -38,7 +42,8 @@ record ReadRunner(ReadExecutor reads, KnownChangesets knownChangesets) {
           response.digest(),
           response.fileCount(),
           response.sizeBytes(),
-          response.blameRanges());
+          response.blameRanges(),
+          createLarge(read, result == null ? 0 : result.endMicros() - result.readyMicros()));
     } catch (IOException | InterruptedException | RuntimeException e) {
       return createFailedRead(attempt.failCall(repository, e, false), read, pinned);
     }
@@ -53,6 +58,11 @@ record ReadRunner(ReadExecutor reads, KnownChangesets knownChangesets) {
   }
 
   private static Read createFailedRead(Call call, TraceEvent.Read read, @Nullable Long pinned) {
-    return new Read(call, read.operation(), read.paths(), pinned, null, 0, 0, 0, null);
+    return new Read(
+        call, read.operation(), read.paths(), pinned, null, 0, 0, 0, null, createLarge(read, 0));
+  }
+
+  private static @Nullable Large createLarge(TraceEvent.Read read, long readingMicros) {
+    return read.plan() == null ? null : new Large(read.plan(), readingMicros);
   }
 }

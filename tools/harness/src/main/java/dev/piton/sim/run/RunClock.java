@@ -13,7 +13,12 @@ public final class RunClock {
   private RunClock() {}
 
   public static long readMicros() {
-    return ORIGIN_MICROS + (System.nanoTime() - ORIGIN_NANOS) / 1000;
+    return convertNanoTime(System.nanoTime());
+  }
+
+  /** Converts a value of {@link System#nanoTime}, which is Linux's CLOCK_MONOTONIC. */
+  static long convertNanoTime(long nanos) {
+    return ORIGIN_MICROS + (nanos - ORIGIN_NANOS) / 1000;
   }
 
   public static long toMicros(Instant instant) {

@@ -42,13 +42,14 @@ public final class SdkReadExecutor implements ReadExecutor {
       TraceEvent.Read read,
       @Nullable ChangesetId pinned) {
     List<RepositoryPath> paths = read.paths().stream().map(RepositoryPath::of).toList();
-    if (read.operation() == Operation.CHECKOUT) {
+    if (read.operation().selectsPaths()) {
       HashingSink sink = new HashingSink();
       Base base =
           Download.downloadFiles(
               repository, pinned == null ? Revision.main() : new Revision.Id(pinned), paths, sink);
       return () ->
           sink.toResponse(
+              read.plan() == null ? null : read.plan().findSample(),
               base.sequence() == null
                   ? null
                   : new Position(base.sequence(), base.changeset().toString()));
@@ -140,10 +141,15 @@ public final class SdkReadExecutor implements ReadExecutor {
       files.clear();
     }
 
-    Response toResponse(@Nullable Position position) {
+    Response toResponse(@Nullable Integer sample, @Nullable Position position) {
       ContentDigest digest = new ContentDigest();
-      files.forEach((path, file) ->
-          digest.addFile(path.toString(), file.mode, file.finishHash(), file.sizeBytes));
+      files.forEach((path, file) -> {
+        if (sample == null || ContentDigest.isInSample(path.toString(), sample)) {
+          digest.addFile(path.toString(), file.mode, file.finishHash(), file.sizeBytes);
+        } else {
+          digest.addName(path.toString());
+        }
+      });
       return new Response(
           position, digest.getSum(), digest.getFileCount(), digest.getSizeBytes(), null);
     }

@@ -72,6 +72,11 @@ public final class SimulatedHost {
     resumed.await();
   }
 
+  /** Hosts of a trace that share a node have the same name. */
+  String getMachineName() {
+    return url == null ? Integer.toString(number) : url;
+  }
+
   String getUrl() {
     return requireNonNull(url, "the host has no URL");
   }

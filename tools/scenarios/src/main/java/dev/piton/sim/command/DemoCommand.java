@@ -75,6 +75,7 @@ public final class DemoCommand implements Subcommand {
               WARM_UP,
               JobMode.SDK,
               null,
+              null,
               null),
           steps);
       Report report =

@@ -68,7 +68,8 @@ final class GenerateCommand implements Subcommand {
       names = "--traces",
       paramLabel = "NAME",
       split = ",",
-      description = "Among mean, busy, peak, stampede, contention, deep and faults (default: all).")
+      description =
+          "Among mean, busy, peak, full, stampede, large_stampede, contention, deep and faults (default: all).")
   @Nullable List<Workload> workloads;
 
   @Option(
@@ -76,7 +77,8 @@ final class GenerateCommand implements Subcommand {
       paramLabel = "LABEL=WORKLOAD:SECONDS",
       split = ",",
       converter = SegmentConverter.class,
-      description = "Write segments.jsonl, in which these workloads follow each other.")
+      description =
+          "Write segments.jsonl, in which these workloads follow each other. WORKLOAD@X multiplies its large jobs by X.")
   @Nullable List<TraceSegment> segments;
 
   @Option(
@@ -98,6 +100,12 @@ final class GenerateCommand implements Subcommand {
   double jobRateFactor = 1;
 
   @Option(
+      names = "--large-job-rate",
+      paramLabel = "X",
+      description = "Also multiplies the large jobs (default: 1).")
+  double largeJobRateFactor = 1;
+
+  @Option(
       names = "--merge-rate",
       paramLabel = "N",
       description = "Merges per second, instead of each trace's own.")
@@ -111,7 +119,8 @@ final class GenerateCommand implements Subcommand {
   public void run(Invocation invocation) throws IOException {
     JgitEnvironment.install(1);
     TraceShape traceShape =
-        new TraceShape(seed, hostCount, durationSeconds, jobRateFactor, mergesPerSecond);
+        new TraceShape(
+            seed, hostCount, durationSeconds, jobRateFactor, mergesPerSecond, largeJobRateFactor);
     RepositoryShape shape =
         RepositoryShape.ofScale(seed, scale, smallContents)
             .withMaxChangeFileCount(maxChangeFileCount);

@@ -15,6 +15,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.TypeConversionException;
 
@@ -66,6 +67,8 @@ final class ReplayCommand implements Subcommand {
       description =
           "process: reads are piton processes, and checkouts write files (default). container: each also has new mount and PID namespaces. sdk: they run in this process.")
   JobMode jobMode = JobMode.PROCESS;
+
+  @Mixin LargeJobOption largeJobs;
 
   @Option(
       names = "--warm-up",
@@ -122,6 +125,7 @@ final class ReplayCommand implements Subcommand {
                   work.path(),
                   Duration.ofSeconds(Math.max(0, warmUpSeconds)),
                   jobMode,
+                  largeJobs.access,
                   clockListener,
                   clockReferences));
       ReportOptions.createStepPrinter(invocation)

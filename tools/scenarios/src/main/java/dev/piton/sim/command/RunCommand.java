@@ -134,6 +134,8 @@ final class RunCommand implements Subcommand {
   @Option(names = "--keep", description = "Keep the cluster's directory, with its logs and data.")
   boolean isKept;
 
+  @Mixin LargeJobOption largeJobs;
+
   @Mixin ReportOptions output;
 
   @Override
@@ -164,6 +166,7 @@ final class RunCommand implements Subcommand {
               observesMain,
               Duration.ofSeconds(warmUpSeconds),
               jobMode,
+              largeJobs.access,
               hostCacheMebibytes == null ? null : (long) hostCacheMebibytes << 20,
               maxRateP99Millis == null ? null : Duration.ofMillis(maxRateP99Millis)),
           steps);

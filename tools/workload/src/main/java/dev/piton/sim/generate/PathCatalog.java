@@ -86,6 +86,21 @@ public final class PathCatalog {
     return jobDirectories;
   }
 
+  /**
+   * Returns the largest directories that have at most {@code maxFileCount} files and a tenth of the
+   * repository, without those below a thirtieth of that limit. They are disjoint.
+   */
+  List<String> listModules(int maxFileCount) {
+    int limit = Math.min(maxFileCount, files.size() / 10);
+    List<String> modules =
+        fileCounts.keySet().stream()
+            .filter(path -> getFileCount(path) <= limit && getFileCount(path) >= limit / 30)
+            .filter(path -> fileCounts.getOrDefault(getParent(path), Integer.MAX_VALUE) > limit)
+            .sorted()
+            .toList();
+    return modules.isEmpty() ? List.of(findJobPath(files.getFirst())) : modules;
+  }
+
   /** Returns the deepest 1% of the files. */
   List<String> getDeepFiles() {
     return deepFiles;

@@ -1,6 +1,7 @@
 package dev.piton.sim.generate;
 
 import dev.piton.sim.trace.Operation;
+import dev.piton.sim.trace.ReadPlan;
 import dev.piton.sim.trace.ScriptedEdit;
 import dev.piton.sim.trace.TraceEvent;
 import dev.piton.sim.trace.TraceWriter;
@@ -14,6 +15,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,12 @@ public final class TraceGenerator {
   /** A file that the trace added can be deleted once this many newer ones follow it. */
   private static final int MIN_ADDED_FILE_COUNT = 50;
 
+  private static final double LARGE_JOBS_PER_SECOND = 290;
+  private static final int LARGE_STAMPEDE_FILE_COUNT = 10_000;
+  private static final int SCATTERED_FILE_COUNT = 5000;
+  private static final int SCATTERED_PERIOD_SECONDS = 60;
+  private static final int SCATTERED_OFFSET_SECONDS = 12;
+
   private final PathCatalog catalog;
 
   private final TraceShape shape;
@@ -41,6 +49,7 @@ public final class TraceGenerator {
   private final Deque<String> addedFiles = new ArrayDeque<>();
   private final FaultSchedule faults;
   private TraceSegment segment;
+  private @Nullable LargeSelections largeSelections;
 
   private TraceGenerator(PathCatalog catalog, TraceSegment firstSegment, TraceShape shape) {
     this.catalog = catalog;
@@ -78,6 +87,7 @@ public final class TraceGenerator {
   private List<TraceEvent> drawSecond(int second, int endSecond) {
     List<TraceEvent> events = new ArrayList<>();
     double fleetFactor = shape.jobRateFactor() * shape.hostCount() / 1000;
+    double largeFactor = shape.largeJobRateFactor() * segment.largeJobRateFactor();
     for (long atMicros : drawArrivals(second, segment.workload().jobsPerSecond * fleetFactor)) {
       events.add(drawRead(atMicros));
     }
@@ -88,7 +98,22 @@ public final class TraceGenerator {
     }
     if (segment.workload().stampedeJobCount > 0
         && second % STAMPEDE_PERIOD_SECONDS == STAMPEDE_OFFSET_SECONDS) {
-      addStampede(events, second, Math.round(segment.workload().stampedeJobCount * fleetFactor));
+      double jobCount = segment.workload().stampedeJobCount * fleetFactor;
+      if (segment.workload() == Workload.LARGE_STAMPEDE) {
+        addLargeStampede(events, second, Math.round(jobCount * largeFactor));
+      } else {
+        addStampede(events, second, Math.round(jobCount));
+      }
+    }
+    if (segment.workload() == Workload.FULL) {
+      for (long atMicros :
+          drawArrivals(second, LARGE_JOBS_PER_SECOND * fleetFactor * largeFactor)) {
+        events.add(
+            createLargeJob(atMicros, getLargeSelections().drawPaths(random), segment.label()));
+      }
+      if (second % SCATTERED_PERIOD_SECONDS == SCATTERED_OFFSET_SECONDS && mergeRate > 0) {
+        events.add(createScatteredMerge(second));
+      }
     }
     if (segment.workload() == Workload.FAULTS) {
       drawArrivals(second, STACKS_PER_MERGE * mergeRate)
@@ -193,6 +218,8 @@ public final class TraceGenerator {
         Arrays.stream(
                 Distributions.drawChangedFiles(
                     random, files.size(), RepositoryShape.MAX_CHANGE_FILE_COUNT))
+            .map(this::avoidScatteredFile)
+            .distinct()
             .mapToObj(index -> createEdit(files.get(index)))
             .toList());
   }
@@ -208,17 +235,87 @@ public final class TraceGenerator {
   private void addStampede(List<TraceEvent> events, int second, long jobCount) {
     // Uniformly drawn files on a fresh base rarely conflict, so the stampede has new objects.
     List<String> files =
-        Stream.generate(() -> pickUniform(catalog.getFiles())).limit(3).distinct().toList();
-    List<ScriptedEdit> edits = files.stream().map(this::createEdit).toList();
-    events.add(
-        new TraceEvent.Merge(
-            second * 1_000_000L, drawHost(), 0, edits, segment.formatLabel("stampede")));
+        IntStream.generate(() -> random.nextInt(catalog.getFiles().size()))
+            .limit(3)
+            .map(this::avoidScatteredFile)
+            .distinct()
+            .mapToObj(catalog.getFiles()::get)
+            .toList();
+    events.add(createFreshMerge(second, files, "stampede"));
     List<String> paths = files.stream().map(catalog::findJobPath).distinct().toList();
     for (long job = 0; job < jobCount; job++) {
-      long atMicros = (second * 1000L + random.nextInt(STAMPEDE_DELAY_MILLIS, 1000)) * 1000;
+      long atMicros = drawStampedeTime(second);
       events.add(
           createRead(atMicros, paths, pickUniform(files), null, segment.formatLabel("stampede")));
     }
+  }
+
+  private void addLargeStampede(List<TraceEvent> events, int second, long jobCount) {
+    List<String> paths = getLargeSelections().drawPaths(random, LARGE_STAMPEDE_FILE_COUNT);
+    List<String> selected =
+        catalog.getFiles().stream()
+            .filter(file ->
+                paths.stream()
+                    .anyMatch(path ->
+                        file.equals(path)
+                            || (file.startsWith(path) && file.startsWith("/", path.length()))))
+            .toList();
+    List<String> files = Stream.generate(() -> pickUniform(selected)).limit(3).distinct().toList();
+    events.add(createFreshMerge(second, files, "stampede"));
+    for (long job = 0; job < jobCount; job++) {
+      events.add(createLargeJob(drawStampedeTime(second), paths, segment.formatLabel("stampede")));
+    }
+  }
+
+  private long drawStampedeTime(int second) {
+    return (second * 1000L + random.nextInt(STAMPEDE_DELAY_MILLIS, 1000)) * 1000;
+  }
+
+  private TraceEvent createFreshMerge(int second, List<String> files, String label) {
+    List<ScriptedEdit> edits = files.stream().map(this::createEdit).toList();
+    return new TraceEvent.Merge(
+        second * 1_000_000L, drawHost(), 0, edits, segment.formatLabel(label));
+  }
+
+  private TraceEvent createScatteredMerge(int second) {
+    List<String> files = catalog.getFiles();
+    List<String> scattered =
+        IntStream.iterate(0, index -> index < files.size(), index -> index + getScatteredStride())
+            .limit(SCATTERED_FILE_COUNT)
+            .mapToObj(files::get)
+            .toList();
+    return createFreshMerge(second, scattered, "scattered");
+  }
+
+  private int getScatteredStride() {
+    return Math.max(10, catalog.getFiles().size() / SCATTERED_FILE_COUNT);
+  }
+
+  /** Other merges leave the scattered land's files alone, or it would always end in a conflict. */
+  private int avoidScatteredFile(int fileIndex) {
+    return segment.workload() == Workload.FULL && fileIndex % getScatteredStride() == 0
+        ? Math.min(fileIndex + 1, catalog.getFiles().size() - 1)
+        : fileIndex;
+  }
+
+  /** A job names its paths to a mount unless it learns them as it reads. */
+  private TraceEvent createLargeJob(long atMicros, List<String> paths, @Nullable String label) {
+    ReadPlan.Pattern reads = pickUniform(List.of(ReadPlan.Pattern.values()));
+    ReadPlan.Access via =
+        switch (reads) {
+          case ALL -> random.nextBoolean() ? ReadPlan.Access.CHECKOUT : ReadPlan.Access.MOUNT;
+          case TENTH -> ReadPlan.Access.MOUNT;
+          case CHAIN -> ReadPlan.Access.LAZY_MOUNT;
+        };
+    ReadPlan plan = new ReadPlan(reads, via, random.nextInt(ReadPlan.SAMPLE_COUNT));
+    return new TraceEvent.Read(atMicros, drawHost(), Operation.LARGE, paths, null, label, plan);
+  }
+
+  private LargeSelections getLargeSelections() {
+    if (largeSelections == null) {
+      largeSelections = new LargeSelections(catalog, shape.seed());
+    }
+    return largeSelections;
   }
 
   private int drawHost() {

@@ -9,17 +9,29 @@ import org.jspecify.annotations.Nullable;
  *
  * @param jobRateFactor multiplies the jobs per host, stampedes included
  * @param mergesPerSecond null keeps the workload's rate, which does not depend on the host count
+ * @param largeJobRateFactor also multiplies the large jobs
  */
 public record TraceShape(
     long seed,
     int hostCount,
     int durationSeconds,
     double jobRateFactor,
-    @Nullable Double mergesPerSecond) {
+    @Nullable Double mergesPerSecond,
+    double largeJobRateFactor) {
+  public TraceShape(
+      long seed,
+      int hostCount,
+      int durationSeconds,
+      double jobRateFactor,
+      @Nullable Double mergesPerSecond) {
+    this(seed, hostCount, durationSeconds, jobRateFactor, mergesPerSecond, 1);
+  }
+
   public TraceShape {
     checkRange("hosts", hostCount, 1, 100_000);
     checkRange("duration", durationSeconds, 1, 86_400);
     checkRange("job-rate", jobRateFactor, 0, 1000);
+    checkRange("large-job-rate", largeJobRateFactor, 0, 1000);
     if (mergesPerSecond != null) {
       checkRange("merge-rate", mergesPerSecond, 0, 100_000);
     }

@@ -8,9 +8,14 @@ public enum Workload {
   MEAN(290, 0.5, 0),
   /** The mean job rate during the busiest merge rate. */
   BUSY(290, 5, 0),
+  /** The peak of small jobs alone. */
   PEAK(5000, 50, 5000),
+  /** The complete peak: also large jobs, and a land of 5,000 scattered files each minute. */
+  FULL(5000, 50, 5000),
   /** Almost nothing but stampedes. */
   STAMPEDE(50, 0.5, 5000),
+  /** Almost nothing but stampedes of large jobs. */
+  LARGE_STAMPEDE(50, 0.5, 1000),
   /** Merges on old bases. */
   CONTENTION(50, 200, 0),
   /** Reads of the deepest files and their directories, which merges keep changing. */

@@ -24,10 +24,11 @@ public sealed interface TraceEvent {
   }
 
   /**
-   * A checkout, cat or blame.
+   * A checkout, cat, blame or large job.
    *
    * @param paths exactly one for cat and blame; for a checkout, none means everything
    * @param lag null reads main; otherwise the distance behind the last tip that the host saw
+   * @param plan present exactly for a large job
    */
   record Read(
       long atMicros,
@@ -35,10 +36,25 @@ public sealed interface TraceEvent {
       Operation operation,
       List<String> paths,
       @Nullable Integer lag,
-      @Nullable String label)
+      @Nullable String label,
+      @Nullable ReadPlan plan)
       implements Job {
     public Read {
       paths = List.copyOf(paths);
+    }
+
+    public Read(
+        long atMicros,
+        int host,
+        Operation operation,
+        List<String> paths,
+        @Nullable Integer lag,
+        @Nullable String label) {
+      this(atMicros, host, operation, paths, lag, label, null);
+    }
+
+    public Read withPlan(ReadPlan newPlan) {
+      return new Read(atMicros, host, operation, paths, lag, label, newPlan);
     }
   }
 

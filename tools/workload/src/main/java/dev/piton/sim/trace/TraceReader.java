@@ -102,7 +102,7 @@ public final class TraceReader implements AutoCloseable {
       return new TraceEvent.Merge(atMicros, host, baseLag, files, draftCount, label);
     }
     List<String> paths =
-        (operation == Operation.CHECKOUT || operation == Operation.WATCH
+        (operation.selectsPaths() || operation == Operation.WATCH
                 ? fields.getStrings("paths")
                 : List.of(fields.getString("path")))
             .stream().map(TraceReader::trimPath).toList();
@@ -112,7 +112,21 @@ public final class TraceReader implements AutoCloseable {
       return new TraceEvent.Watch(
           atMicros, host, paths, lag == null ? 0 : lag, durationMillis, label);
     }
-    return new TraceEvent.Read(atMicros, host, operation, paths, lag, label);
+    return new TraceEvent.Read(
+        atMicros,
+        host,
+        operation,
+        paths,
+        lag,
+        label,
+        operation == Operation.LARGE ? parsePlan(fields) : null);
+  }
+
+  private static ReadPlan parsePlan(TraceFields fields) {
+    return new ReadPlan(
+        fields.getEnum("reads", ReadPlan.Pattern.class),
+        fields.getEnum("via", ReadPlan.Access.class),
+        fields.has("sample") ? fields.getInt("sample", ReadPlan.SAMPLE_COUNT - 1) : 0);
   }
 
   private static ScriptedEdit parseEdit(TraceFields fields) {

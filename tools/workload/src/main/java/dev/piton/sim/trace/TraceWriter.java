@@ -57,13 +57,19 @@ public final class TraceWriter implements AutoCloseable {
     fields.put("op", job.operation());
     switch (job) {
       case TraceEvent.Read read -> {
-        if (read.operation() == Operation.CHECKOUT) {
+        if (read.operation().selectsPaths()) {
           fields.put("paths", read.paths());
         } else {
           fields.put("path", read.paths().getFirst());
         }
         if (read.lag() != null) {
           fields.put("lag", read.lag());
+        }
+        ReadPlan plan = read.plan();
+        if (plan != null) {
+          fields.put("reads", plan.reads().getWireName());
+          fields.put("via", plan.via().getWireName());
+          fields.put("sample", plan.sample());
         }
       }
       case TraceEvent.Merge merge -> {

@@ -15,6 +15,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -62,6 +64,34 @@ class GeneratorTest {
     assertThat(summaries.get(Workload.PEAK).getJobCount()).isBetween(3100L, 3500L);
     assertThat(summaries.get(Workload.PEAK).getHosts()).hasSize(30);
     assertThat(summaries.get(Workload.FAULTS).getFaults()).isNotEmpty();
+  }
+
+  @Test
+  void largeJobsHaveTheStatedSizesAndOverlap() throws IOException {
+    PathCatalog catalog =
+        new PathCatalog(
+            generateRepository("repo.git", RepositoryShape.ofScale(1, 5, true).withCommitCount(1)));
+    LargeSelections selections = new LargeSelections(catalog, 1);
+    SplittableRandom random = new SplittableRandom(2);
+    List<List<String>> jobs =
+        Stream.generate(() -> selections.drawPaths(random)).limit(4000).toList();
+    ToIntFunction<List<String>> countFiles =
+        paths -> paths.stream().mapToInt(catalog::getFileCount).sum();
+
+    int[] sizes = jobs.stream().mapToInt(countFiles).sorted().toArray();
+    assertThat(sizes[0]).isGreaterThanOrEqualTo(3000);
+    assertThat(sizes[2800]).isBetween(9000, 11_000);
+    assertThat(sizes[3800]).isBetween(27_000, 36_000);
+    assertThat(sizes[3999]).isBetween(90_000, 100_000);
+    double sharedSum = 0;
+    for (int index = 1; index < jobs.size(); index++) {
+      List<String> first = jobs.get(index - 1);
+      List<String> second = jobs.get(index);
+      sharedSum +=
+          (double) countFiles.applyAsInt(first.stream().filter(second::contains).toList())
+              / Math.min(countFiles.applyAsInt(first), countFiles.applyAsInt(second));
+    }
+    assertThat(sharedSum / jobs.size()).isBetween(0.36, 0.44);
   }
 
   @Test
