@@ -128,6 +128,14 @@ public final class Benchmark {
         comparisons.addAll(createLandSections(stores).compareScenarios(sections));
       }
     }
+    if (sections.contains(Section.DRAFTS)) {
+      startSection("drafts");
+      try (StoreClients stores = openStoreClients()) {
+        comparisons.add(
+            createLandSections(stores)
+                .measureDrafts(options.writerCount(), options.landDuration(), null));
+      }
+    }
     if (sections.contains(Section.LANDS)) {
       compareLands();
     }

@@ -3,11 +3,13 @@ package dev.piton.sim.bench;
 import dev.piton.sim.bench.BenchmarkReport.Figure;
 import dev.piton.sim.history.ContentDigest;
 import dev.piton.sim.run.LoadDriver;
+import dev.piton.sim.run.Tasks;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +20,7 @@ final class LandLoad {
   private static final int FILE_BYTES = 1024;
   private static final int LINE_BYTES = 64;
   private static final int FILES_PER_WRITER = 16;
-  private static final int GROUP_COUNT = 16;
+  static final int GROUP_COUNT = 16;
 
   private final LandTarget target;
   private final String directory;
@@ -31,6 +33,29 @@ final class LandLoad {
     this.target = target;
     this.directory = directory;
     editCounts = new long[writerCount];
+  }
+
+  static String formatGroupPath(String directory, int groupIndex) {
+    return directory + "/group" + groupIndex;
+  }
+
+  /** Writes each file once. */
+  void writeAllFiles() throws InterruptedException {
+    Tasks.runAll(
+        IntStream.range(0, editCounts.length).boxed().toList(),
+        editCounts.length,
+        writerIndex -> {
+          for (int index = 0; index < FILES_PER_WRITER; index++) {
+            landNextEdit(writerIndex, Long.MAX_VALUE);
+          }
+        });
+  }
+
+  /** Returns a load of further edits of the same files, for {@code nextTarget}. */
+  LandLoad continueOn(LandTarget nextTarget) {
+    LandLoad next = new LandLoad(nextTarget, directory, editCounts.length);
+    System.arraycopy(editCounts, 0, next.editCounts, 0, editCounts.length);
+    return next;
   }
 
   AcknowledgedLands getAcknowledgedLands() {
@@ -81,9 +106,7 @@ final class LandLoad {
     long editIndex = editCounts[writerIndex]++;
     String key = directory + "-" + writerIndex + "-" + editIndex;
     String path =
-        directory
-            + "/group"
-            + writerIndex % GROUP_COUNT
+        formatGroupPath(directory, writerIndex % GROUP_COUNT)
             + "/module"
             + writerIndex
             + "/src/main/java/com/example/app/File"
@@ -106,7 +129,9 @@ final class LandLoad {
   void checkMain() throws IOException, InterruptedException {
     acknowledgedLands.checkMain(target);
     long expectedDigest = fileHashes.values().stream().mapToLong(Long::longValue).sum();
-    if (!fileHashes.isEmpty() && target.digestDirectory(directory) != expectedDigest) {
+    if (target.movesMain()
+        && !fileHashes.isEmpty()
+        && target.digestDirectory(directory) != expectedDigest) {
       throw new IOException(
           "directory=" + directory + " at main's tip differs from the last acknowledged contents");
     }

@@ -48,14 +48,21 @@ public final class LandSections {
       BenchmarkOptions.checkRange("land-rate", offeredRate, 1_000_000);
     }
     for (Section section : sections) {
-      if (section != Section.LANDS && !SCENARIOS.contains(section)) {
+      if (section != Section.LANDS && section != Section.DRAFTS && !SCENARIOS.contains(section)) {
         throw PitonException.invalidRequest(
             "section=" + section + " needs the benchmark's own cluster");
       }
     }
-    String prefix = "benchmark-" + Long.toString(System.currentTimeMillis(), Character.MAX_RADIX);
+    String prefix =
+        "benchmark-"
+            + Long.toString(System.currentTimeMillis(), Character.MAX_RADIX)
+            + "-"
+            + stores.getShard().index();
     LandSections lands = new LandSections(stores, prefix, duration, progress);
     List<Comparison> comparisons = new ArrayList<>(lands.compareScenarios(sections));
+    if (sections.contains(Section.DRAFTS)) {
+      comparisons.add(lands.measureDrafts(writerCount, landDuration, offeredRate));
+    }
     if (sections.contains(Section.LANDS)) {
       Figure rate = lands.measureRate(writerCount, landDuration, offeredRate, List.of());
       comparisons.add(Comparison.of("lands", "lands/s", rate, List.of()));
@@ -95,22 +102,53 @@ public final class LandSections {
     String directory = directoryPrefix + "-lands";
     try (PitonLandTarget target = new PitonLandTarget(stores, directory, writerCount)) {
       LandLoad load = new LandLoad(target, directory, writerCount);
-      progress.accept("Warming up");
-      load.runLoop(duration);
-      progress.accept("Landing for " + landDuration.toSeconds() + " s");
-      Figure figure;
-      try (ReplicaSampler sampler = new ReplicaSampler(stores.getStores(), caches)) {
-        figure = load.measureRate("piton", landDuration, offeredRate);
-        sampler.addDetails(figure.details());
-      }
+      Figure figure = measureLoad(load, landDuration, offeredRate, caches);
       addStoreDetails(figure.details(), target.readMain().sequence());
-      long landCount = load.getAcknowledgedLands().getReceiptCount();
-      progress.accept(
-          "Checking %d lands, which landed at %.0f a second".formatted(landCount, figure.value()));
-      load.checkMain();
-      figure.details().put(CHECKED_LANDS, (double) landCount);
+      return checkLoad(load, figure, CHECKED_LANDS);
+    }
+  }
+
+  /** Returns drafts per second, each of which rewrites a file that main has. */
+  Comparison measureDrafts(int writerCount, Duration loadDuration, @Nullable Integer offeredRate)
+      throws IOException, InterruptedException {
+    String directory = directoryPrefix + "-drafts";
+    LandLoad lands;
+    try (PitonLandTarget target = new PitonLandTarget(stores, directory, writerCount)) {
+      lands = new LandLoad(target, directory, writerCount);
+      lands.writeAllFiles();
+    }
+    try (PitonDraftTarget target = new PitonDraftTarget(stores, directory, writerCount)) {
+      LandLoad load = lands.continueOn(target);
+      Figure figure = measureLoad(load, loadDuration, offeredRate, List.of());
+      return Comparison.of(
+          "drafts", "drafts/s", checkLoad(load, figure, "checked_drafts"), List.of());
+    }
+  }
+
+  private Figure measureLoad(
+      LandLoad load,
+      Duration loadDuration,
+      @Nullable Integer offeredRate,
+      List<? extends Repository> caches)
+      throws IOException, InterruptedException {
+    progress.accept("Warming up");
+    load.measureRate("piton", duration, offeredRate);
+    progress.accept("Writing for " + loadDuration.toSeconds() + " s");
+    try (ReplicaSampler sampler = new ReplicaSampler(stores.getStores(), caches)) {
+      Figure figure = load.measureRate("piton", loadDuration, offeredRate);
+      sampler.addDetails(figure.details());
       return figure;
     }
+  }
+
+  private Figure checkLoad(LandLoad load, Figure figure, String countName)
+      throws IOException, InterruptedException {
+    long writeCount = load.getAcknowledgedLands().getReceiptCount();
+    progress.accept(
+        "Checking %d writes, made at %.0f a second".formatted(writeCount, figure.value()));
+    load.checkMain();
+    figure.details().put(countName, (double) writeCount);
+    return figure;
   }
 
   private void addStoreDetails(Map<String, Double> details, long tipSequence) {
@@ -123,5 +161,8 @@ public final class LandSections {
     stores
         .readMetric("piton_blame_sequence")
         .ifPresent(sequence -> details.put("blame_lag", Math.max(0, tipSequence - sequence)));
+    stores
+        .readMetric("piton_git_sequence")
+        .ifPresent(sequence -> details.put("git_lag", Math.max(0, tipSequence - sequence)));
   }
 }

@@ -19,6 +19,11 @@ interface LandTarget extends AutoCloseable {
   /** Reads main back, and passes the receipt of every change since this target was opened. */
   void visitReceipts(Consumer<String> visitor) throws IOException, InterruptedException;
 
+  /** Returns false if the changes become drafts. */
+  default boolean movesMain() {
+    return true;
+  }
+
   /** Returns the {@link ContentDigest} sum of the directory {@code path} at main's tip. */
   long digestDirectory(String path) throws IOException, InterruptedException;
 

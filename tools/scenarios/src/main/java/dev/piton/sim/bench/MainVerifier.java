@@ -39,20 +39,27 @@ final class MainVerifier {
 
   /**
    * Verifies the sequences after {@code afterSequence}, with one thread for each of {@code
-   * readers}.
+   * readers}. Of the pages that {@code shard} does not own, it reads only the changesets.
    */
-  static void verifyMain(List<? extends Repository> readers, long afterSequence, Visitor visitor)
+  static void verifyMain(
+      List<? extends Repository> readers, long afterSequence, Shard shard, Visitor visitor)
       throws InterruptedException {
     long tipSequence = Tasks.retryTransient(readers.getFirst()::readMain).sequence();
-    long pageCount = Math.ceilDiv(tipSequence - afterSequence, PAGE_CHANGESET_COUNT);
+    if (tipSequence == afterSequence) {
+      return;
+    }
+    long endPage = Math.ceilDiv(tipSequence, PAGE_CHANGESET_COUNT);
     Tasks.runAll(
-        LongStream.range(0, pageCount).boxed().toList(),
+        LongStream.range(afterSequence / PAGE_CHANGESET_COUNT, endPage).boxed().toList(),
         readers.size(),
         page -> {
           Repository reader = readers.get((int) (page % readers.size()));
-          long start = afterSequence + page * PAGE_CHANGESET_COUNT;
-          long end = Math.min(tipSequence, start + PAGE_CHANGESET_COUNT);
-          Tasks.retryTransient(() -> verifyPage(reader, start, end))
+          long start = Math.max(afterSequence, page * PAGE_CHANGESET_COUNT);
+          long end = Math.min(tipSequence, (page + 1) * PAGE_CHANGESET_COUNT);
+          Tasks.retryTransient(() ->
+                  shard.ownsPage(page)
+                      ? verifyPage(reader, start, end)
+                      : readSteps(reader, start, end))
               .forEach(step -> visitor.visitChangeset(step.id(), step.changeset(), step.files()));
         });
   }

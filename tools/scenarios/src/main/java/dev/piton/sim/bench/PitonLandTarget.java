@@ -102,11 +102,11 @@ final class PitonLandTarget implements LandTarget {
     MainVerifier.verifyMain(
         stores.openReaders(VERIFIER_COUNT),
         startSequence,
+        stores.getShard(),
         (id, changeset, files) -> {
           if (changeset.description().message() instanceof Text.Inline(String key)
               && key.startsWith(keyPrefix)) {
-            long fileSum = files.stream().mapToLong(PitonLandTarget::hashFile).sum();
-            visitor.accept(formatReceipt(changeset.getLandedSequence(), id, key, fileSum));
+            visitor.accept(formatReceipt(changeset.getLandedSequence(), id, key, hashFiles(files)));
           }
         });
   }
@@ -118,12 +118,22 @@ final class PitonLandTarget implements LandTarget {
   }
 
   static String formatReceipt(Change change, LandResult.Landed landed) {
+    return formatReceipt(
+        landed.sequence(), landed.changeset(), change.message(), hashFiles(change));
+  }
+
+  static long hashFiles(List<FileChange> files) {
+    return files.stream().mapToLong(PitonLandTarget::hashFile).sum();
+  }
+
+  /** Equals the hash of the files that {@code change}, which has only inline writes, stores. */
+  static long hashFiles(Change change) {
     long fileSum = 0;
     for (FileEdit file : change.files()) {
       byte[] content = ((FileEdit.Inline) ((FileEdit.Write) file).content()).bytes();
       fileSum += hashFile(file.path(), new BlobId(Digest.compute(content)));
     }
-    return formatReceipt(landed.sequence(), landed.changeset(), change.message(), fileSum);
+    return fileSum;
   }
 
   private static String formatReceipt(long sequence, ChangesetId id, String key, long fileSum) {

@@ -9,6 +9,7 @@ public enum Section {
   QUERIES,
   WATCH,
   LANDS,
+  DRAFTS,
   LARGE,
   HOT,
   AGED,

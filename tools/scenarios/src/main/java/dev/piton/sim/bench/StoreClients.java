@@ -21,6 +21,7 @@ import tools.jackson.databind.JsonNode;
 /** Opens clients of one cluster's stores, and closes them all. Thread-safe. */
 public final class StoreClients implements AutoCloseable {
   private final String token;
+  private final Shard shard;
   private final HttpTransport transport;
   private final Queue<PitonClient> clients = new ConcurrentLinkedQueue<>();
   private final List<String> urls;
@@ -28,10 +29,19 @@ public final class StoreClients implements AutoCloseable {
 
   /** {@code urls} are separated by commas. A null {@code sslContext} means the JDK's trust. */
   public StoreClients(String urls, String token, @Nullable SSLContext sslContext) {
+    this(urls, token, sslContext, Shard.ONLY);
+  }
+
+  public StoreClients(String urls, String token, @Nullable SSLContext sslContext, Shard shard) {
+    this.shard = shard;
     this.token = token;
     this.urls = ClientOptions.of(urls, token).urls();
     transport = new HttpTransport(sslContext);
     stores = this.urls.stream().map(this::openClient).toList();
+  }
+
+  Shard getShard() {
+    return shard;
   }
 
   /** Returns one client for each store, without failover. */
@@ -39,8 +49,14 @@ public final class StoreClients implements AutoCloseable {
     return stores;
   }
 
-  /** Returns clients with connections of their own, which try the current leader first. */
+  /**
+   * Returns clients with connections of their own, which try the current leader first. Without one,
+   * as on caches, they spread over the nodes.
+   */
   List<PitonClient> openWriters(int count) {
+    if (stores.stream().noneMatch(StoreClients::isLeader)) {
+      return openReaders(count);
+    }
     List<String> rankedUrls = new ArrayList<>();
     for (int index = 0; index < urls.size(); index++) {
       rankedUrls.add(isLeader(stores.get(index)) ? 0 : index, urls.get(index));

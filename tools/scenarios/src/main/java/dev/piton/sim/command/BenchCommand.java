@@ -14,6 +14,7 @@ import dev.piton.sim.bench.GitRemoteBenchmark;
 import dev.piton.sim.bench.LandSections;
 import dev.piton.sim.bench.MountBenchmark;
 import dev.piton.sim.bench.Section;
+import dev.piton.sim.bench.Shard;
 import dev.piton.sim.bench.StoreClients;
 import dev.piton.sim.bench.WorkspaceBenchmark;
 import dev.piton.sim.generate.RepositoryGenerator;
@@ -72,7 +73,7 @@ final class BenchCommand implements Subcommand {
       paramLabel = "NAME",
       split = ",",
       description =
-          "Among import, checkout, container, cold, queries, watch, lands, large, hot, aged and floors (default: all of these), or caches, workspaces, git or mounts alone.")
+          "Among import, checkout, container, cold, queries, watch, lands, drafts, large, hot, aged and floors (default: all of these), or caches, workspaces, git or mounts alone.")
   @Nullable List<Section> sections;
 
   @Option(
@@ -84,7 +85,7 @@ final class BenchCommand implements Subcommand {
   @Option(
       names = "--land-duration",
       paramLabel = "SECONDS",
-      description = "Of the rate of Piton's lands (default: --duration).")
+      description = "Of the rate of Piton's lands and drafts (default: --duration).")
   @Nullable Integer landDurationSeconds;
 
   @Option(
@@ -118,21 +119,31 @@ final class BenchCommand implements Subcommand {
       names = "--deployment",
       description =
           "Land on the running stores in PITON_URL, with PITON_TOKEN. Their main keeps the"
-              + " changesets. Sections: lands (default), large, hot and aged.")
+              + " changesets. Sections: lands (default), drafts, large, hot and aged.")
   boolean isDeployment;
 
   @Option(
       names = "--land-rate",
       paramLabel = "N",
-      description = "With --deployment, offer N lands a second open-loop (default: a closed loop).")
+      description =
+          "With --deployment, offer N lands or drafts a second open-loop (default: a closed loop).")
   @Nullable Integer offeredLandRate;
+
+  @Option(
+      names = "--shard",
+      paramLabel = "INDEX/COUNT",
+      description =
+          "With --deployment, when COUNT machines run this at once: each checks its own writes, and"
+              + " its share of main's trees.")
+  @Nullable String shard;
 
   @Mixin JsonOption json;
 
   @Override
   public void run(Invocation invocation) throws IOException, InterruptedException {
-    if (offeredLandRate != null && !isDeployment) {
-      throw PitonException.invalidRequest("--land-rate needs --deployment");
+    if ((offeredLandRate != null || shard != null) && !isDeployment) {
+      throw PitonException.invalidRequest(
+          (shard == null ? "--land-rate" : "--shard") + " needs --deployment");
     }
     if (hasLargeRepository() && (isDeployment || Objects.requireNonNull(sections).size() > 1)) {
       throw PitonException.invalidRequest(
@@ -163,7 +174,8 @@ final class BenchCommand implements Subcommand {
                 .getVariable("PITON_CA_FILE")
                 .map(file ->
                     TlsContexts.createClientContext(invocation.getWorkingDirectory().resolve(file)))
-                .orElse(null))) {
+                .orElse(null),
+            shard == null ? Shard.ONLY : Shard.parse(shard))) {
       return LandSections.measureDeployment(
           stores,
           sections == null ? Set.of(Section.LANDS) : Set.copyOf(sections),
