@@ -20,10 +20,10 @@ class SimulatorReplayTest extends SimulatorTestBase {
   @Test
   void checksHistoriesOfSeveralMachines() throws IOException {
     Path histories = Files.createDirectory(scratch.getPath().resolve("histories"));
+    Path shares = scratch.getPath().resolve("shares");
     try (TestCluster cluster = TestCluster.start("--stores", 1, "--regions", 3, "--hosts", 1)) {
       cluster.createCommand("import", repository).runSuccessfully();
       Path trace = scratch.getPath().resolve("busy.jsonl");
-      Path shares = scratch.getPath().resolve("shares");
       createCommand(
               "sim", "split", shares, "--deployment", cluster.getDirectory(), "--trace", trace)
           .runSuccessfully();
@@ -60,8 +60,14 @@ class SimulatorReplayTest extends SimulatorTestBase {
         replays.forEach(RunningCommand::close);
       }
     }
+    Path packed = histories.resolve("host-2.packed");
+    createCommand("sim", "pack", histories.resolve("host-2.jsonl.gz"), packed, "--trace", shares)
+        .runSuccessfully();
+    Files.delete(histories.resolve("host-2.jsonl.gz"));
+    createCommand("sim", "check", histories, "--repository", repository).run().assertExitCode(2);
     JsonNode report =
-        createCommand("sim", "check", histories, "--repository", repository, "--json")
+        createCommand(
+                "sim", "check", histories, "--repository", repository, "--trace", shares, "--json")
             .runSuccessfully()
             .parseJson();
     assertThat(report.get("regions")).hasSize(3);

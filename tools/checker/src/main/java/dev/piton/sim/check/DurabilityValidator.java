@@ -54,7 +54,7 @@ record DurabilityValidator(HistoryIndex index, long clockErrorMicros, Violations
       return;
     }
     boolean replaced =
-        (position.changeset() != null && !position.changeset().equals(entry.changeset()))
+        !position.agreesWith(entry.changeset())
             || (job instanceof Merge merge && !merge.equals(index.findMerge(entry)));
     if (replaced) {
       violations.add(

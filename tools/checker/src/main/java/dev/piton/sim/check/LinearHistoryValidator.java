@@ -108,7 +108,7 @@ final class LinearHistoryValidator implements Validator {
       return;
     }
     String known = changesetBySequence.putIfAbsent(position.sequence(), position.changeset());
-    if (known != null && !known.equals(position.changeset())) {
+    if (known != null && !position.agreesWith(known)) {
       addViolation(
           job,
           "sequence=%d is both changeset=%s and changeset=%s"

@@ -1,5 +1,6 @@
 package dev.piton.sim.check;
 
+import dev.piton.sim.history.ContentDigest;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +18,7 @@ record PathTotals(long digest, long fileCount, long entryCount) {
 
   /** Returns how a checkout differs from these totals, or null if it does not. */
   @Nullable String describeDifference(long actualDigest, long actualFileCount) {
-    return digest == actualDigest && fileCount == actualFileCount
+    return ContentDigest.matchesDigest(actualDigest, digest) && fileCount == actualFileCount
         ? null
         : "got file_count=%d digest=%016x; expected file_count=%d digest=%016x"
             .formatted(actualFileCount, actualDigest, fileCount, digest);

@@ -3,6 +3,7 @@ package dev.piton.sim.check;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.piton.sim.check.ModelFile.Blob;
+import dev.piton.sim.history.ContentDigest;
 import dev.piton.sim.history.HistoryRecord.Read;
 import dev.piton.sim.history.Outcome;
 import dev.piton.sim.order.SequenceRange;
@@ -99,7 +100,7 @@ final class ReadModel {
       long[] ranges = read.blameRanges();
       return blame.findError(path, file, sequence, ranges == null ? new long[0] : ranges);
     }
-    return read.digest() == file.contentHash()
+    return ContentDigest.matchesDigest(read.digest(), file.contentHash())
         ? null
         : "the content hash is %016x; expected %016x".formatted(read.digest(), file.contentHash());
   }

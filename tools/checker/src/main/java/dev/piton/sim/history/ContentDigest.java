@@ -27,6 +27,8 @@ public final class ContentDigest {
     SYMLINK
   }
 
+  static final int SHORT_DIGEST_BYTES = Integer.BYTES;
+
   private static final long FNV_OFFSET_BASIS = 0xcbf29ce484222325L;
   private static final long FNV_PRIME = 0x100000001b3L;
 
@@ -67,6 +69,11 @@ public final class ContentDigest {
           case SYMLINK -> 3;
         };
     return mixBits(mixBits(hashText(path) + modeCode) ^ contentHash);
+  }
+
+  /** A history records a whole digest, or only its low 32 bits if it was packed. */
+  public static boolean matchesDigest(long recorded, long expected) {
+    return recorded == expected || recorded == Integer.toUnsignedLong((int) expected);
   }
 
   public static long hashName(String path) {

@@ -61,8 +61,17 @@ public sealed interface HistoryRecord {
       Outcome outcome,
       @Nullable String error) {}
 
-  /** A changeset of main. The id is null if only the sequence is known. */
-  record Position(long sequence, @Nullable String changeset) {}
+  /**
+   * A changeset of main.
+   *
+   * @param changeset its id, or a prefix of it in a packed read; null if only the sequence is known
+   */
+  record Position(long sequence, @Nullable String changeset) {
+    /** Whether this may be the changeset with {@code otherId}, which may also be a prefix. */
+    public boolean agreesWith(String otherId) {
+      return changeset == null || changeset.startsWith(otherId) || otherId.startsWith(changeset);
+    }
+  }
 
   /** An operation of a client. */
   sealed interface Job extends HistoryRecord {
@@ -78,7 +87,8 @@ public sealed interface HistoryRecord {
    * A checkout, cat, blame or large job.
    *
    * @param pinnedSequence the changeset that was asked for; null for a read of main
-   * @param digest the {@link ContentDigest} sum for a checkout, and the content hash for a cat
+   * @param digest the {@link ContentDigest} sum for a checkout, and the content hash for a cat; see
+   *     {@link ContentDigest#matchesDigest}
    * @param blameRanges a line count and a sequence for each range, in turn
    * @param large present exactly for a large job
    */
@@ -149,6 +159,20 @@ public sealed interface HistoryRecord {
     @Override
     public Operation operation() {
       return Operation.MERGE;
+    }
+
+    Merge withRequest(Call newCall, List<ScriptedEdit> newFiles) {
+      return new Merge(
+          newCall,
+          key,
+          baseSequence,
+          newFiles,
+          contentDigest,
+          attemptCount,
+          position,
+          conflictPaths,
+          drafts,
+          requestMicros);
     }
   }
 

@@ -4,9 +4,11 @@ import dev.piton.sim.check.ModelFile.Blob;
 import dev.piton.sim.history.HistoryRecord.Audit;
 import dev.piton.sim.history.HistoryRecord.Call;
 import dev.piton.sim.history.HistoryRecord.End;
+import dev.piton.sim.history.HistoryRecord.Large;
 import dev.piton.sim.history.HistoryRecord.MainEntry;
 import dev.piton.sim.history.HistoryRecord.Merge;
 import dev.piton.sim.history.HistoryRecord.Phase;
+import dev.piton.sim.history.HistoryRecord.Position;
 import dev.piton.sim.history.HistoryRecord.Read;
 import dev.piton.sim.history.HistoryWriter;
 import dev.piton.sim.history.Outcome;
@@ -18,8 +20,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -37,8 +41,16 @@ final class FleetHistories {
   private final Map<String, Map<Long, Long>> linesByPath = new HashMap<>();
   private final Map<String, Long> indexedSequenceByPath = new HashMap<>();
 
-  private FleetHistories(MainModel model) {
+  private final SampleModel samples;
+
+  private FleetHistories(MainModel model, GitHistory git) {
     this.model = model;
+    samples = new SampleModel(model, git);
+  }
+
+  private static Position createPosition(long sequence) {
+    return new Position(
+        sequence, HexFormat.of().toHexDigits(new SplittableRandom(sequence).nextLong()).repeat(4));
   }
 
   static List<Path> writeHistories(Path repository, Path trace, int hostCount, Path directory)
@@ -62,9 +74,9 @@ final class FleetHistories {
     try (GitHistory git = new GitHistory(repository);
         TraceReader reader = new TraceReader(trace)) {
       for (Path file : files) {
-        writers.add(new HistoryWriter(file, "test"));
+        writers.add(new HistoryWriter(file, Integer.toString(writers.size())));
       }
-      FleetHistories fleet = new FleetHistories(new MainModel(git, index));
+      FleetHistories fleet = new FleetHistories(new MainModel(git, index), git);
       int tip = 1;
       for (TraceEvent event = reader.readEvent(); event != null; event = reader.readEvent()) {
         if (event instanceof TraceEvent.Merge merge) {
@@ -72,7 +84,12 @@ final class FleetHistories {
           writers.get(merge.host()).writeRecord(createMerge(merge, ++tip, contentDigest));
           writers
               .getFirst()
-              .writeRecord(new MainEntry(tip, "id" + tip, "id" + (tip - 1), "key" + tip));
+              .writeRecord(
+                  new MainEntry(
+                      tip,
+                      createPosition(tip).changeset(),
+                      createPosition(tip - 1).changeset(),
+                      "key" + tip));
         } else if (event instanceof TraceEvent.Read read) {
           writers.get(read.host()).writeRecord(fleet.createRead(read, tip));
         }
@@ -112,7 +129,7 @@ final class FleetHistories {
         false,
         dueMicros,
         dueMicros,
-        dueMicros + 90_000,
+        dueMicros + new SplittableRandom(dueMicros + job.host()).nextInt(80_000, 140_000),
         Outcome.OK,
         null);
   }
@@ -125,16 +142,18 @@ final class FleetHistories {
         merge.files(),
         contentDigest,
         1,
-        ScriptedHistory.createPosition(sequence),
+        createPosition(sequence),
         List.of(),
         List.of(),
         0);
   }
 
   private Read createRead(TraceEvent.Read read, long tip) {
+    Integer sample = read.plan() == null ? null : read.plan().findSample();
     PathTotals totals =
         PathRules.removeOverlaps(read.paths()).stream()
-            .map(path -> model.summarize(path, tip))
+            .map(path ->
+                sample == null ? model.summarize(path, tip) : samples.summarize(path, sample, tip))
             .reduce(PathTotals.EMPTY, PathTotals::plus);
     String path = read.paths().getFirst();
     return new Read(
@@ -142,11 +161,12 @@ final class FleetHistories {
         read.operation(),
         read.paths(),
         null,
-        ScriptedHistory.createPosition(tip),
-        read.operation() == Operation.CHECKOUT ? totals.digest() : getBlob(path, tip).contentHash(),
+        createPosition(tip),
+        read.operation().selectsPaths() ? totals.digest() : getBlob(path, tip).contentHash(),
         totals.fileCount(),
-        0,
-        read.operation() == Operation.BLAME ? computeBlame(path, tip) : null);
+        7000 * totals.fileCount(),
+        read.operation() == Operation.BLAME ? computeBlame(path, tip) : null,
+        read.plan() == null ? null : new Large(read.plan(), 0));
   }
 
   /** Attributes each line to the first version of the file that had its text. */

@@ -18,7 +18,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** {@code -Dpiton.fleet.seconds=600 -Dpiton.fleet.scale=1} checks a whole peak run. */
+/** {@code -Dpiton.fleet.seconds=600 -Dpiton.fleet.scale=10} checks a whole peak run. */
 class FleetHistoryTest {
   static {
     JgitEnvironment.install(1);
@@ -37,7 +37,7 @@ class FleetHistoryTest {
     TraceGenerator.generate(
         trace,
         new PathCatalog(repository),
-        Workload.PEAK,
+        Workload.FULL,
         new TraceShape(1, HOST_COUNT, Integer.getInteger("piton.fleet.seconds", 4), 1, null));
 
     List<Path> histories = FleetHistories.writeHistories(repository, trace, HOST_COUNT, directory);
@@ -48,5 +48,6 @@ class FleetHistoryTest {
         .allSatisfy(result -> assertThat(result.examples()).isEmpty());
     assertThat(report.failures()).isEmpty();
     assertThat(report.jobsPerSecond()).isGreaterThan(4500);
+    assertThat(report.operations().get("large").count()).isGreaterThan(1000);
   }
 }

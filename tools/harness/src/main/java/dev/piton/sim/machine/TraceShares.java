@@ -76,16 +76,13 @@ public final class TraceShares {
 
   /** {@code trace} is a whole trace, or the output of {@link #splitTrace}. */
   static Share readShare(Path deployment, Path trace, String node) throws IOException {
-    List<TraceEvent> events = new ArrayList<>();
     if (Files.isDirectory(trace)) {
       Totals totals =
           SimJson.MAPPER.readValue(Files.readAllBytes(trace.resolve(TOTALS_FILE)), Totals.class);
-      if (Files.exists(getShareFile(trace, node))) {
-        TraceSummary.of(getShareFile(trace, node), events::add);
-      }
-      return new Share(totals, events);
+      return new Share(totals, readEvents(trace, node));
     }
     DeployedHosts hosts = new DeployedHosts(deployment);
+    List<TraceEvent> events = new ArrayList<>();
     Consumer<TraceEvent> collector =
         event -> {
           if (!(event instanceof TraceEvent.Job job)
@@ -94,6 +91,29 @@ public final class TraceShares {
           }
         };
     return new Share(Totals.of(TraceSummary.of(trace, collector), hosts), events);
+  }
+
+  /** Returns the jobs of {@code node} in the output of {@link #splitTrace}. */
+  public static List<TraceEvent.Job> readJobs(Path directory, String node) throws IOException {
+    if (!Files.exists(directory.resolve(TOTALS_FILE))) {
+      throw PitonException.invalidRequest(
+          "trace=" + directory + " is not the output of `piton sim split`");
+    }
+    return readEvents(directory, node).stream()
+        .filter(TraceEvent.Job.class::isInstance)
+        .map(TraceEvent.Job.class::cast)
+        .toList();
+  }
+
+  /** A share may have been gzipped. A node without jobs has none. */
+  private static List<TraceEvent> readEvents(Path directory, String node) throws IOException {
+    Path plain = getShareFile(directory, node);
+    Path file = Files.exists(plain) ? plain : Path.of(plain + ".gz");
+    List<TraceEvent> events = new ArrayList<>();
+    if (Files.exists(file)) {
+      TraceSummary.of(file, events::add);
+    }
+    return events;
   }
 
   private static Path getShareFile(Path directory, String node) {

@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
       RunCommand.class,
       SplitCommand.class,
       ReplayCommand.class,
+      PackCommand.class,
       CompareCommand.class,
       CheckCommand.class,
       BenchCommand.class,

@@ -1,21 +1,26 @@
 package dev.piton.sim.trace;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.piton.sim.InvalidInputException;
 import dev.piton.sim.SimJson;
 import dev.piton.sim.trace.TraceEvent.Direction;
 import dev.piton.sim.trace.TraceEvent.FaultAction;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
 /**
- * Streams a trace. It accepts CRLF, a byte order mark, blank lines and any letter case in field
- * names and keywords, and ignores unknown fields.
+ * Streams a trace, which is gzipped if its name ends in {@code .gz}. It accepts CRLF, a byte order
+ * mark, blank lines and any letter case in field names and keywords, and ignores unknown fields.
  */
 public final class TraceReader implements AutoCloseable {
   static final int MAX_HOST_COUNT = 100_000;
@@ -37,7 +42,12 @@ public final class TraceReader implements AutoCloseable {
 
   public TraceReader(Path file) throws IOException {
     this.file = file;
-    reader = Files.newBufferedReader(file);
+    InputStream input = Files.newInputStream(file);
+    reader =
+        new BufferedReader(
+            new InputStreamReader(
+                file.toString().endsWith(".gz") ? new GZIPInputStream(input) : input,
+                UTF_8.newDecoder()));
   }
 
   /**
