@@ -4,6 +4,7 @@ import dev.piton.model.ChangesetId;
 import dev.piton.model.Digest;
 import dev.piton.model.Encoder;
 import dev.piton.model.ErrorCode;
+import dev.piton.model.Limits;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import java.util.Objects;
@@ -16,8 +17,19 @@ import org.jspecify.annotations.Nullable;
  * subject and the scope from the token again.
  *
  * @param draftKey identifies one call that creates a draft, so that its retries create no other
+ * @param info null unless this node has verified a token
  */
-public record Caller(String subject, Scope scope, String token, @Nullable String draftKey) {
+public record Caller(
+    String subject,
+    Scope scope,
+    String token,
+    @Nullable String draftKey,
+    @Nullable TokenInfo info) {
+  /** Bound on the thread of each request of a node, reads included. */
+  public static final ScopedValue<Caller> CURRENT = ScopedValue.newInstance();
+
+  private static final int MAX_SUBJECT_LENGTH = 256;
+
   private static final Pattern DRAFT_KEY = Pattern.compile("[!-~]{1,256}");
 
   /** Has no token, so a client reads with its own, and a node with its certificate. */
@@ -33,7 +45,21 @@ public record Caller(String subject, Scope scope, String token, @Nullable String
   }
 
   public Caller(String subject, Scope scope, String token) {
-    this(subject, scope, token, null);
+    this(subject, scope, token, null, null);
+  }
+
+  /** Throws unless a token can have {@code subject}. */
+  public static void checkSubject(String subject) {
+    Limits.checkLimit("subject length", subject.length(), MAX_SUBJECT_LENGTH);
+    if (subject.isBlank() || subject.chars().anyMatch(Character::isISOControl)) {
+      throw PitonException.invalidRequest(
+          "subject=" + PitonException.quoteValue(subject) + " is blank or has a control character");
+    }
+  }
+
+  /** Returns whether a host may join with the token. */
+  public boolean isHost() {
+    return info != null && info.isHost();
   }
 
   /**
@@ -44,7 +70,7 @@ public record Caller(String subject, Scope scope, String token, @Nullable String
   }
 
   public Caller withDraftKey(String key) {
-    return new Caller(subject, scope, token, key);
+    return new Caller(subject, scope, token, key, info);
   }
 
   /** Code that may retry the creation of a draft calls this first. */

@@ -10,40 +10,31 @@ import java.util.Optional;
  * rerun may no longer have. An absence is linearizable.
  */
 public final class KeyLookups {
-  private static final Codec<String> KEY =
-      new Codec<>((key, encoder) -> encoder.writeString(key), Decoder::readString);
 
   /** Takes a {@link LandRequest#idempotencyKey}, and returns its land as a replay. */
   public static final ServiceMethod<String, Optional<LandResult.Landed>> FIND_LAND =
       new ServiceMethod<>(
           "keys.find-land",
           ServiceCall.Kind.WRITE,
-          KEY,
-          toOptionalCodec(
-              new Codec<>(
+          Codec.STRING,
+          new Codec<LandResult.Landed>(
                   (landed, encoder) ->
                       encoder
                           .writeDigest(landed.changeset().digest())
                           .writeVarint(landed.sequence()),
                   decoder ->
-                      new LandResult.Landed(
-                          decoder.readChangesetId(), decoder.readVarint(), true))));
+                      new LandResult.Landed(decoder.readChangesetId(), decoder.readVarint(), true))
+              .toOptionalCodec());
 
   /** Takes a key with {@link StoredDraftKeys#EXACT_PREFIX}, and returns its listed draft. */
   public static final ServiceMethod<String, Optional<ChangesetId>> FIND_DRAFT =
       new ServiceMethod<>(
           "keys.find-draft",
           ServiceCall.Kind.WRITE,
-          KEY,
-          toOptionalCodec(
-              new Codec<>(
-                  (id, encoder) -> encoder.writeDigest(id.digest()), Decoder::readChangesetId)));
+          Codec.STRING,
+          new Codec<ChangesetId>(
+                  (id, encoder) -> encoder.writeDigest(id.digest()), Decoder::readChangesetId)
+              .toOptionalCodec());
 
   private KeyLookups() {}
-
-  private static <T> Codec<Optional<T>> toOptionalCodec(Codec<T> codec) {
-    return new Codec<>(
-        (value, encoder) -> encoder.writeOptional(value.orElse(null), codec.writer()),
-        decoder -> Optional.ofNullable(decoder.readOptional(codec.reader())));
-  }
 }

@@ -1,5 +1,6 @@
 package dev.piton.api;
 
+import dev.piton.api.policy.Policy;
 import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
 import dev.piton.model.ChangesetId;
@@ -101,6 +102,11 @@ public interface Repository extends ObjectSource {
   /** Returns the map to Git's objects, without a request. */
   default GitIndex getGitIndex() {
     return new GitIndexService(this);
+  }
+
+  /** Returns the policy that this node enforces, without a request. A client has the empty one. */
+  default Policy getPolicy() {
+    return Policy.EMPTY;
   }
 
   /** Returns the draft index, without a request. */

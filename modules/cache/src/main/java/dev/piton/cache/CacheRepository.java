@@ -17,6 +17,8 @@ import dev.piton.api.ServiceCall;
 import dev.piton.api.ServiceRegistry;
 import dev.piton.api.Tip;
 import dev.piton.api.Want;
+import dev.piton.api.policy.Policy;
+import dev.piton.api.policy.PolicyHolder;
 import dev.piton.cache.blame.BlameTracker;
 import dev.piton.cache.fetch.FetchPolicy;
 import dev.piton.cache.fetch.Fetcher;
@@ -71,6 +73,7 @@ public abstract sealed class CacheRepository implements Repository, AutoCloseabl
   private final DraftService drafts;
   private final CachedGitIndex gitIndex;
   private final ServiceRegistry services = new ServiceRegistry();
+  private final PolicyHolder policies = new PolicyHolder();
   private final ResultCache<Long, ChangesetId> changesetsBySequence;
   private final ResultCache<GitCommitId, ChangesetId> changesetsByGitCommit;
   private final ResultCache<BlobId, BlobRef> blobRefs;
@@ -247,6 +250,16 @@ public abstract sealed class CacheRepository implements Repository, AutoCloseabl
   @Override
   public DraftService getDrafts() {
     return drafts;
+  }
+
+  @Override
+  public Policy getPolicy() {
+    return policies.getPolicy();
+  }
+
+  /** The owner of this cache keeps the result current. */
+  public PolicyHolder getPolicies() {
+    return policies;
   }
 
   /** Returns the methods that this cache handles itself. It forwards all others. */

@@ -6,6 +6,7 @@ import dev.piton.client.transport.HistoryTracker;
 import dev.piton.client.transport.HttpClients;
 import dev.piton.client.transport.RevocationTracker;
 import dev.piton.client.transport.TimeListener;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,7 @@ public final class HttpTransport implements AutoCloseable {
   private volatile TimeListener timeListener = (_, _) -> {};
   private volatile @Nullable HistoryTracker historyTracker;
   private volatile @Nullable RevocationTracker revocationTracker;
+  private volatile @Nullable Supplier<String> hostToken;
 
   /** {@code sslContext} may be null for the JDK's default trust and no client certificate. */
   public HttpTransport(@Nullable SSLContext sslContext) {
@@ -60,6 +62,11 @@ public final class HttpTransport implements AutoCloseable {
     revocationTracker = tracker;
   }
 
+  /** For a joined host: clients created later authenticate with {@code token}. */
+  public void setHostToken(Supplier<String> token) {
+    hostToken = token;
+  }
+
   Router createRouter(ClientOptions options) {
     Endpoint.Options endpointOptions =
         new Endpoint.Options(
@@ -72,6 +79,7 @@ public final class HttpTransport implements AutoCloseable {
           endpoint.setTimeListener(timeListener);
           endpoint.setHistoryTracker(historyTracker);
           endpoint.setRevocationTracker(revocationTracker);
+          endpoint.setHostToken(hostToken);
           return endpoint;
         });
   }

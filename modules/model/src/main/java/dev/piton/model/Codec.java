@@ -1,6 +1,7 @@
 package dev.piton.model;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -16,6 +17,9 @@ public record Codec<T>(BiConsumer<T, Encoder> writer, Function<Decoder, T> reade
   public static final Codec<Long> VARINT =
       new Codec<>((value, encoder) -> encoder.writeVarint(value), Decoder::readVarint);
 
+  public static final Codec<String> STRING =
+      new Codec<>((text, encoder) -> encoder.writeString(text), Decoder::readString);
+
   /** Returns the form that can gain fields; see {@link Decoder#readMessage}. */
   public Codec<T> toMessageCodec() {
     return new Codec<>(
@@ -27,6 +31,12 @@ public record Codec<T>(BiConsumer<T, Encoder> writer, Function<Decoder, T> reade
     return new Codec<>(
         (values, encoder) -> encoder.writeList(values, writer),
         decoder -> decoder.readList(reader));
+  }
+
+  public Codec<Optional<T>> toOptionalCodec() {
+    return new Codec<>(
+        (value, encoder) -> encoder.writeOptional(value.orElse(null), writer),
+        decoder -> Optional.ofNullable(decoder.readOptional(reader)));
   }
 
   public byte[] encode(T value) {

@@ -4,9 +4,12 @@ import dev.piton.config.ConfigException;
 import dev.piton.config.NodeConfig.KeyFiles;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.util.function.UnaryOperator;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
 
 /** TLS contexts that trust the cluster's node authority and no other. */
 public final class TlsContexts {
@@ -21,6 +24,7 @@ public final class TlsContexts {
     return createContext(
         keys.caCertificate(),
         KeyStores.readPem(keys.caCertificate()),
+        UnaryOperator.identity(),
         new ReloadingKeyManager(keys.keyStore()));
   }
 
@@ -31,16 +35,29 @@ public final class TlsContexts {
 
   /** {@code pem} is the content of {@code caCertificate}, which is not read again. */
   public static SSLContext createClientContext(Path caCertificate, byte[] pem) {
-    return createContext(caCertificate, pem);
+    return createContext(caCertificate, pem, UnaryOperator.identity());
+  }
+
+  /**
+   * Returns the context of a joined host, which has no certificate and calls only region caches.
+   */
+  public static SSLContext createJoinContext(Path caCertificate) {
+    return createContext(caCertificate, KeyStores.readPem(caCertificate), RegionTrustManager::new);
   }
 
   private static SSLContext createContext(
-      Path caCertificate, byte[] pem, KeyManager... keyManagers) {
+      Path caCertificate,
+      byte[] pem,
+      UnaryOperator<X509TrustManager> trustRule,
+      KeyManager... keyManagers) {
     try {
       TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
       trust.init(KeyStores.readPemAsTrustStore(caCertificate, pem));
       SSLContext context = SSLContext.getInstance("TLSv1.3");
-      context.init(keyManagers, trust.getTrustManagers(), null);
+      context.init(
+          keyManagers,
+          new TrustManager[] {trustRule.apply((X509TrustManager) trust.getTrustManagers()[0])},
+          null);
       disableResumption(context);
       return context;
     } catch (GeneralSecurityException e) {

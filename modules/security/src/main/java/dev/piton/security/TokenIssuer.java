@@ -5,11 +5,10 @@ import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.crypto.ECDSASigner;
 import com.nimbusds.jose.jwk.Curve;
 import com.nimbusds.jose.jwk.ECKey;
-import com.nimbusds.jose.jwk.JWK;
-import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
+import dev.piton.api.Caller;
 import dev.piton.api.Scope;
 import dev.piton.config.ConfigException;
 import dev.piton.io.AtomicFiles;
@@ -18,16 +17,18 @@ import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Date;
+import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Signs tokens with the newest of a cluster's keys. Older keys still verify. Immutable. */
 public final class TokenIssuer {
-  private static final int MAX_SUBJECT_LENGTH = 256;
+  private static final int TOKEN_ID_BYTES = 16;
+  private static final SecureRandom RANDOM = new SecureRandom();
 
   private final TokenKeys keys;
   private final @Nullable String epoch;
@@ -56,7 +57,7 @@ public final class TokenIssuer {
   }
 
   public void write(Path signingKeysFile) throws IOException {
-    AtomicFiles.writeText(signingKeysFile, formatKeys(keys.keys()), AtomicFiles.PRIVATE);
+    AtomicFiles.writeText(signingKeysFile, keys.formatKeys(), AtomicFiles.PRIVATE);
   }
 
   /** Returns an issuer that signs with a new key and keeps only the public part of the others. */
@@ -90,32 +91,46 @@ public final class TokenIssuer {
 
   /** Returns the content of the file that a {@link TokenVerifier} reads. */
   public String formatPublicKeys() {
-    return formatKeys(getPublicKeys());
+    return new TokenKeys(getPublicKeys(), keys.revokedIds()).formatKeys();
   }
 
   /** The expiry is truncated to whole seconds. */
   public String issueToken(String subject, Scope scope, Instant expiry) {
-    Limits.checkLimit("subject length", subject.length(), MAX_SUBJECT_LENGTH);
-    if (subject.isBlank() || subject.chars().anyMatch(Character::isISOControl)) {
-      throw PitonException.invalidRequest(
-          "subject=" + PitonException.quoteValue(subject) + " is blank or has a control character");
-    }
+    return signToken(createClaims(subject, scope, expiry));
+  }
+
+  /** Returns a token that can read, and with which hosts can join. */
+  public String issueHostToken(String subject, Instant expiry) {
+    return signToken(createClaims(subject, Scope.READ, expiry).claim(TokenKeys.HOST_CLAIM, true));
+  }
+
+  static JWTClaimsSet.Builder createClaims(String subject, Scope scope, Instant expiry) {
+    Caller.checkSubject(subject);
+    byte[] id = new byte[TOKEN_ID_BYTES];
+    RANDOM.nextBytes(id);
+    Instant now = Instant.now();
     JWTClaimsSet.Builder claims =
         new JWTClaimsSet.Builder()
             .subject(subject)
             .expirationTime(Date.from(expiry))
-            .claim(TokenKeys.EPOCH_CLAIM, epoch);
+            .jwtID(HexFormat.of().formatHex(id))
+            .issueTime(Date.from(now))
+            .claim(TokenKeys.ISSUE_TIME_CLAIM, now.toEpochMilli());
     if (scope.isAdmin()) {
       claims.claim(TokenKeys.ADMIN_CLAIM, true);
     } else {
       addPaths(claims, TokenKeys.LAND_CLAIM, scope.landPaths());
       addPaths(claims, TokenKeys.DRAFT_CLAIM, scope.draftPaths());
     }
+    return claims;
+  }
+
+  private String signToken(JWTClaimsSet.Builder claims) {
     ECKey key = keys.keys().getLast();
     SignedJWT jwt =
         new SignedJWT(
             new JWSHeader.Builder(TokenKeys.ALGORITHM).keyID(key.getKeyID()).build(),
-            claims.build());
+            claims.claim(TokenKeys.EPOCH_CLAIM, epoch).build());
     try {
       jwt.sign(new ECDSASigner(key));
     } catch (JOSEException e) {
@@ -144,15 +159,6 @@ public final class TokenIssuer {
 
   private List<ECKey> getPublicKeys() {
     return keys.keys().stream().map(ECKey::toPublicJWK).toList();
-  }
-
-  private String formatKeys(List<ECKey> writtenKeys) {
-    Map<String, Object> members =
-        keys.revokedIds().isEmpty()
-            ? Map.of()
-            : Map.of(TokenKeys.REVOKED_MEMBER, keys.revokedIds());
-    return new JWKSet(List.<JWK>copyOf(writtenKeys), members).toString(/* publicKeysOnly= */ false)
-        + "\n";
   }
 
   private static ECKey generateKey() {

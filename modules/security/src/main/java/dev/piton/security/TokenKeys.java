@@ -1,6 +1,7 @@
 package dev.piton.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
@@ -14,6 +15,7 @@ import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import dev.piton.api.Caller;
 import dev.piton.api.Scope;
+import dev.piton.api.TokenInfo;
 import dev.piton.config.ConfigException;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
@@ -25,6 +27,7 @@ import java.text.ParseException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +43,10 @@ record TokenKeys(List<ECKey> keys, List<String> revokedIds) {
   static final String DRAFT_CLAIM = "draft";
   static final String ADMIN_CLAIM = "admin";
   static final String EPOCH_CLAIM = "epoch";
+  static final String HOST_CLAIM = "host";
+
+  /** {@code iat} has whole seconds, which cannot order a token with a revocation just before it. */
+  static final String ISSUE_TIME_CLAIM = "iat_ms";
 
   /** Leaves space for other headers within the 8 KiB that servers and proxies accept. */
   static final int MAX_TOKEN_LENGTH = 6000;
@@ -95,6 +102,13 @@ record TokenKeys(List<ECKey> keys, List<String> revokedIds) {
         .map(key -> verifyWithKey(jwt, key, token));
   }
 
+  /** Returns what {@link #read} reads, with any private parts. */
+  String formatKeys() {
+    Map<String, Object> members =
+        revokedIds.isEmpty() ? Map.of() : Map.of(REVOKED_MEMBER, revokedIds);
+    return new JWKSet(List.<JWK>copyOf(keys), members).toString(/* publicKeysOnly= */ false) + "\n";
+  }
+
   List<String> listKeyIds() {
     return keys.stream().map(ECKey::getKeyID).toList();
   }
@@ -128,13 +142,21 @@ record TokenKeys(List<ECKey> keys, List<String> revokedIds) {
         throw createRejection("the token lacks a subject or an expiry");
       }
       return new VerifiedToken(
-          new Caller(claims.getSubject(), readScope(claims), token),
+          new Caller(claims.getSubject(), readScope(claims), token, null, readInfo(claims)),
           claims.getExpirationTime().toInstant(),
           key,
           claims.getStringClaim(EPOCH_CLAIM));
     } catch (JOSEException | ParseException e) {
       throw createRejection("the token's claims are malformed");
     }
+  }
+
+  private static TokenInfo readInfo(JWTClaimsSet claims) throws ParseException {
+    return new TokenInfo(
+        claims.getJWTID(),
+        requireNonNullElse(claims.getLongClaim(ISSUE_TIME_CLAIM), 0L),
+        Boolean.TRUE.equals(claims.getBooleanClaim(HOST_CLAIM)),
+        null);
   }
 
   private static Scope readScope(JWTClaimsSet claims) throws ParseException {

@@ -2,6 +2,7 @@ package dev.piton.security;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.nimbusds.jose.jwk.ECKey;
 import dev.piton.api.Caller;
 import dev.piton.config.ReloadingFile;
 import dev.piton.model.PitonException;
@@ -108,6 +109,14 @@ public final class TokenVerifier {
   public List<String> readRevokedKeyIds() {
     keys.getValue();
     return List.copyOf(revokedIds);
+  }
+
+  /** Returns the key set file of a node that accepts the same tokens. */
+  public String formatPublicKeys() {
+    return new TokenKeys(
+            keys.getValue().keys.keys().stream().map(ECKey::toPublicJWK).toList(),
+            List.copyOf(revokedIds))
+        .formatKeys();
   }
 
   public int getRevokedKeyCount() {

@@ -1,5 +1,6 @@
 package dev.piton.security;
 
+import com.nimbusds.jwt.JWTClaimsSet;
 import dev.piton.api.Caller;
 import java.text.ParseException;
 import java.util.Objects;
@@ -10,13 +11,18 @@ public final class UnverifiedTokens {
 
   /** Returns {@code caller} with the subject that its token claims. */
   public static Caller addSubject(Caller caller) {
+    String subject = Objects.requireNonNullElse(readClaims(caller.token()).getSubject(), "");
+    return new Caller(subject, caller.scope(), caller.token(), caller.draftKey(), caller.info());
+  }
+
+  /** Returns the {@code jti} claim. */
+  public static String readTokenId(String token) {
+    return readClaims(token).getJWTID();
+  }
+
+  private static JWTClaimsSet readClaims(String token) {
     try {
-      String subject = TokenKeys.parseToken(caller.token()).getJWTClaimsSet().getSubject();
-      return new Caller(
-          Objects.requireNonNullElse(subject, ""),
-          caller.scope(),
-          caller.token(),
-          caller.draftKey());
+      return TokenKeys.parseToken(token).getJWTClaimsSet();
     } catch (ParseException e) {
       throw TokenKeys.createRejection("the token is malformed");
     }

@@ -22,6 +22,9 @@ import dev.piton.api.Tip;
 import dev.piton.api.TipBundle;
 import dev.piton.api.Want;
 import dev.piton.api.git.ReplicaGitIndex;
+import dev.piton.api.policy.Policy;
+import dev.piton.api.policy.PolicyHolder;
+import dev.piton.api.policy.PolicyService;
 import dev.piton.consensus.CorruptLogException;
 import dev.piton.consensus.LogStatus;
 import dev.piton.consensus.ReplicatedLog;
@@ -41,6 +44,7 @@ import dev.piton.store.land.DiskReserve;
 import dev.piton.store.land.KeyLookupHandlers;
 import dev.piton.store.land.ReplicaLander;
 import dev.piton.store.land.Uploader;
+import dev.piton.store.policy.PolicyWriter;
 import dev.piton.store.replication.LeaderRouter;
 import dev.piton.store.replication.LogClient;
 import dev.piton.store.replication.StoreCounters;
@@ -118,6 +122,8 @@ final class ReplicatedStore implements Store {
     draftRepair = new StaleDraftRepair(storage, logClient);
     services = new StoreServices(logClient, router);
     KeyLookupHandlers.addHandlers(services.getRegistry(), storage, logClient);
+    new PolicyWriter(storage, logClient).addHandlers(services.getRegistry());
+    PolicyService.addFollowerHandlers(services.getRegistry(), machine.getPolicies());
     services
         .getRegistry()
         .addHandler(
@@ -311,6 +317,16 @@ final class ReplicatedStore implements Store {
   @Override
   public GitIndex getGitIndex() {
     return gitIndex;
+  }
+
+  @Override
+  public Policy getPolicy() {
+    return machine.getPolicies().getPolicy();
+  }
+
+  @Override
+  public PolicyHolder getPolicies() {
+    return machine.getPolicies();
   }
 
   @Override

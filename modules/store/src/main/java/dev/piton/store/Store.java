@@ -5,6 +5,7 @@ import dev.piton.api.HistoryId;
 import dev.piton.api.Repository;
 import dev.piton.api.ServiceRegistry;
 import dev.piton.api.Tip;
+import dev.piton.api.policy.PolicyHolder;
 import dev.piton.consensus.ReplicatedLog;
 import dev.piton.consensus.ReplicatedLogOptions;
 import dev.piton.consensus.ReplicatedStateMachine;
@@ -78,6 +79,8 @@ public interface Store extends Repository, FeedSource, AutoCloseable {
   boolean isHistoryIdPending();
 
   StoreStatus getStatus();
+
+  PolicyHolder getPolicies();
 
   /** Returns the handlers of this store's services, to which a capability adds its own. */
   ServiceRegistry getServices();

@@ -47,5 +47,8 @@ public final class Headers {
   /** On a response to a node: those of {@link #TOKEN_KEYS} that are revoked. */
   public static final String REVOKED_KEYS = "Piton-Revoked-Keys";
 
+  /** On each request of a joined host: its token, which stands for a node certificate. */
+  public static final String HOST_TOKEN = "Piton-Host-Token";
+
   private Headers() {}
 }

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.eclipse.jetty.client.BytesRequestContent;
 import org.eclipse.jetty.client.HttpClient;
@@ -76,6 +77,7 @@ public final class Endpoint {
   private volatile TimeListener timeListener = (_, _) -> {};
   private volatile @Nullable HistoryTracker historyTracker;
   private volatile @Nullable RevocationTracker revocationTracker;
+  private volatile @Nullable Supplier<String> hostToken;
 
   public Endpoint(String url, Options options, HttpClients clients) {
     this.dataPools =
@@ -96,7 +98,9 @@ public final class Endpoint {
           new ConnectionPool(
               client,
               target ->
-                  trackRevocations(client.newRequest(origin).transport(transport).path(target))));
+                  addHostToken(
+                      trackRevocations(
+                          client.newRequest(origin).transport(transport).path(target)))));
     }
   }
 
@@ -111,6 +115,17 @@ public final class Endpoint {
         .headers(headers -> headers.put(Headers.TOKEN_KEYS, String.join(",", keyIds)))
         .onResponseHeaders(response ->
             tracker.addRevokedKeyIds(response.getHeaders().getCSV(Headers.REVOKED_KEYS, false)));
+  }
+
+  private Request addHostToken(Request request) {
+    Supplier<String> token = hostToken;
+    return token == null
+        ? request
+        : request.headers(headers -> headers.put(Headers.HOST_TOKEN, token.get()));
+  }
+
+  public void setHostToken(@Nullable Supplier<String> token) {
+    hostToken = token;
   }
 
   public void setRevocationTracker(@Nullable RevocationTracker tracker) {

@@ -30,6 +30,7 @@ public final class EntryTypes {
     addTypes(V6, SupersedeDraftsCommand::readFrom, 0x0d);
     addTypes(V7, SealGitIdsCommand::readFrom, 0x20);
     addTypes(V7, ArchiveGitObjectsCommand::readFrom, 0x21);
+    addTypes(V7, UpdatePolicyCommand::readFrom, 0x38);
     // These raise the version, so their writer checks the voters' releases instead.
     addTypes(V6, BeginHistoryCommand::readFrom, 0x10, 0x14);
     addTypes(V6, ClusterVersionCommand::readFrom, 0x11);

@@ -90,7 +90,8 @@ final class Batch {
                 checkedTerm.isPresent() ? checkedTerm : logClient.getLeaderTerm(),
                 new AdvanceCommand(
                     expectedTip, collectionCount, entryLands, hasDrafts, hasDrafts, hasSquash),
-                trees)
+                trees,
+                policy -> lands.stream().allMatch(land -> land.isCheckedUnder(policy)))
             // Waking every waiting request is kept off the apply thread.
             .thenAcceptAsync(this::completeLands, Thread::startVirtualThread);
   }
@@ -107,7 +108,7 @@ final class Batch {
                 case REJECTED ->
                     new QueuedLand.Rejected(
                         PitonException.unavailable(
-                            "an election, a collection of uploads or an abandoned draft preceded the land"));
+                            "an election, a collection of uploads, an abandoned draft or a change of the policy preceded the land"));
                 case UNKNOWN -> new QueuedLand.Unknown();
               });
     }

@@ -6,6 +6,7 @@ import dev.piton.api.LandRejections;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.api.Tip;
+import dev.piton.api.policy.Policy;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Digest;
 import dev.piton.model.PitonException;
@@ -171,12 +172,15 @@ final class LeaderLander implements AutoCloseable {
         }
       }
       if (land != null) {
+        Policy policy = logClient.getFence().getWritePolicy();
+        policy.checkNotRevoked(caller);
         QueuedLand queued =
             new QueuedLand(
                 key,
                 fingerprint,
                 collectionCount,
                 attempt.checkedTerm,
+                policy,
                 land,
                 new CompletableFuture<>());
         attempt.lastSubmission = queued.outcome();

@@ -1,6 +1,7 @@
 package dev.piton.store.land;
 
 import dev.piton.api.Tip;
+import dev.piton.api.policy.Policy;
 import dev.piton.model.Digest;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -9,12 +10,14 @@ import java.util.concurrent.CompletableFuture;
  * A land on its way through the sequencer. {@code outcome} always completes, and never fails.
  *
  * @param checkedTerm if present, the land's checks hold only in that term
+ * @param checkedPolicy the land is proposed only under this policy
  */
 record QueuedLand(
     Digest key,
     Digest fingerprint,
     long collectionCount,
     OptionalLong checkedTerm,
+    Policy checkedPolicy,
     PreparedLand land,
     CompletableFuture<Outcome> outcome) {
   sealed interface Outcome {}
@@ -28,4 +31,8 @@ record QueuedLand(
   record Rejected(RuntimeException error) implements Outcome {}
 
   record Unknown() implements Outcome {}
+
+  boolean isCheckedUnder(Policy policy) {
+    return policy.version() == checkedPolicy.version() && policy.equals(checkedPolicy);
+  }
 }

@@ -1,9 +1,11 @@
 package dev.piton.store.replication;
 
+import dev.piton.api.Caller;
 import dev.piton.api.ClusterVersion;
 import dev.piton.api.Deadline;
 import dev.piton.api.HistoryId;
 import dev.piton.api.Tip;
+import dev.piton.api.policy.Policy;
 import dev.piton.consensus.ConsensusException;
 import dev.piton.consensus.LogStatus;
 import dev.piton.consensus.ReplicatedLog;
@@ -25,6 +27,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -47,12 +50,14 @@ public final class LogClient {
   private final StoreStateMachine machine;
   private final VersionRules versions;
   private final ProposalQueue proposals = new ProposalQueue();
+  private final PolicyFence fence;
 
   public LogClient(String nodeId, ReplicatedLog log, StoreStateMachine machine) {
     this.nodeId = nodeId;
     this.log = log;
     this.machine = machine;
     this.versions = new VersionRules(log, machine);
+    this.fence = new PolicyFence(machine.getPolicies());
   }
 
   /** A state machine that is stalled in an apply learns of a successor later than the log does. */
@@ -150,16 +155,33 @@ public final class LogClient {
     return machine.getLeaderTerm();
   }
 
-  /** Rejects the entry unless this store still leads {@code term}. */
+  public PolicyFence getFence() {
+    return fence;
+  }
+
+  /**
+   * Rejects the entry unless this store still leads {@code term}, or if {@link Caller#CURRENT} is
+   * revoked.
+   */
   public CompletableFuture<Outcome> proposeEntry(
       OptionalLong term, StoreCommand entry, @Nullable DerivedTrees trees) {
+    Caller caller = Caller.CURRENT.orElse(Caller.SELF);
+    return proposeEntry(term, entry, trees, policy -> policy.findRevocation(caller) == null);
+  }
+
+  /** {@code isPermitted} gets the policy that precedes the entry in the log, or a later one. */
+  public CompletableFuture<Outcome> proposeEntry(
+      OptionalLong term,
+      StoreCommand entry,
+      @Nullable DerivedTrees trees,
+      Predicate<Policy> isPermitted) {
     if (EntryTypes.getMinClusterVersion(entry) > getClusterVersion()) {
       return CompletableFuture.completedFuture(Outcome.REJECTED);
     }
     if (machine.getHistoryId().isNone()) {
       var _ = appendEntry(term, createHistoryEntry(), null);
     }
-    return appendEntry(term, entry, trees);
+    return fence.appendIfPermitted(isPermitted, () -> appendEntry(term, entry, trees));
   }
 
   private StoreCommand createHistoryEntry() {

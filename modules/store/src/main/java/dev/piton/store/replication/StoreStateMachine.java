@@ -2,6 +2,7 @@ package dev.piton.store.replication;
 
 import dev.piton.api.HistoryId;
 import dev.piton.api.Tip;
+import dev.piton.api.policy.PolicyHolder;
 import dev.piton.consensus.CommittedEntry;
 import dev.piton.consensus.LogReader;
 import dev.piton.consensus.ReplicatedStateMachine;
@@ -47,6 +48,7 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
   private final AppliedTips tips;
   private final BatchPipeline batches;
   private final StateHistory history = new StateHistory();
+  private final PolicyHolder policies = new PolicyHolder();
 
   /**
    * Keeps a checkpoint between two entries. History written ahead of its tip would be wrong in a
@@ -65,7 +67,7 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
 
     this.fatalErrorHandler = fatalErrorHandler;
     this.tips = new AppliedTips(storage.getMain().readTip());
-    this.summary = StateSummary.read(storage);
+    this.summary = readSummary();
     this.batches = new BatchPipeline(storage, tips, counters);
     history.resetState(
         storage.getMain().readAppliedIndex(), formatFingerprint(storage.getMain().readTip()));
@@ -76,6 +78,17 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
   /** It is published before any effect of the history's first write, and never blocks. */
   public HistoryId getHistoryId() {
     return summary.historyId();
+  }
+
+  /** A policy is published before the outcome of its entry. */
+  public PolicyHolder getPolicies() {
+    return policies;
+  }
+
+  /** Also publishes the stored policy. */
+  private StateSummary readSummary() {
+    policies.adoptPolicy(storage.getPolicies().readPolicy());
+    return StateSummary.read(storage);
   }
 
   StateSummary getSummary() {
@@ -217,7 +230,7 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
     storage.getMain().setAppliedIndex(buffer, committed.index());
     buffer.writeRecords();
     if (context.isSummaryChanged()) {
-      summary = StateSummary.read(storage);
+      summary = readSummary();
     }
     proposal.getOutcome().complete(outcome);
   }
@@ -261,7 +274,7 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
     applyLock.lock();
     try {
       storage.loadSnapshot(directory);
-      summary = StateSummary.read(storage);
+      summary = readSummary();
       history.resetState(getAppliedIndex(), formatFingerprint(storage.getMain().readTip()));
     } finally {
       applyLock.unlock();

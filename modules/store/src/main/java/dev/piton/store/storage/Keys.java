@@ -22,6 +22,7 @@ final class Keys {
   static final byte[] RESTORED_INDEX = {'i'};
   static final byte[] RESTORED_SEQUENCE = {'N'};
   static final byte[] CLUSTER_VERSION = {'V'};
+  static final byte[] POLICY = {'A'};
   static final byte[] DRAFT_PREFIX = {'d'};
   static final byte[] CHANGE_PREFIX = {'C'};
   static final byte[] BACKLOG_PREFIX = {'b'};

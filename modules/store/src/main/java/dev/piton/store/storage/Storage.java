@@ -104,6 +104,10 @@ public final class Storage implements AutoCloseable {
     return drafts;
   }
 
+  public PolicyTable getPolicies() {
+    return new PolicyTable(database);
+  }
+
   public BlameTable getBlames() {
     return blame;
   }

@@ -1,0 +1,112 @@
+package dev.piton.api.policy;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.piton.api.Caller;
+import dev.piton.api.TokenInfo;
+import dev.piton.model.Codec;
+import dev.piton.model.Decoder;
+import dev.piton.model.Encoder;
+import dev.piton.model.ErrorCode;
+import dev.piton.model.PitonException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One version of the access policy. The stores replicate it whole, and each node keeps the newest
+ * that it has seen of its history.
+ *
+ * @param rules in the order of their names
+ */
+public record Policy(
+    long version, Revocations revocations, List<TrustRule> rules, Redactions redactions) {
+  public static final Policy EMPTY = new Policy(0, Revocations.NONE, List.of(), Redactions.NONE);
+  public static final Codec<Policy> CODEC =
+      new Codec<>(Policy::writeTo, Policy::readFrom).toMessageCodec();
+
+  /** Each change is one log entry, and one response to every node. */
+  public static final int MAX_ENCODED_BYTES = 1 << 20;
+
+  public Policy {
+    rules = rules.stream().sorted(Comparator.comparing(TrustRule::name)).toList();
+  }
+
+  /** Returns null unless the token of {@code caller} is revoked. */
+  public @Nullable PitonException findRevocation(Caller caller) {
+    TokenInfo info = caller.info();
+    if (info == null) {
+      return null;
+    }
+    String reason = null;
+    if (info.id() != null && revocations.tokenIds().contains(info.id())) {
+      reason = "the token with token_id=" + info.id() + " is revoked";
+    } else if (revocations.isSubjectRevoked(caller.subject(), info.issueTimeMillis())) {
+      reason =
+          "the token is revoked, with every earlier one of subject="
+              + PitonException.quoteValue(caller.subject());
+    } else if (info.rule() != null && hasDroppedRule(info.rule())) {
+      reason = "the token is revoked, since rule=" + info.rule().name() + " was removed or changed";
+    }
+    return reason == null ? null : new PitonException(ErrorCode.UNAUTHENTICATED, reason);
+  }
+
+  /** Throws UNAUTHENTICATED if the token of {@code caller} is revoked. */
+  public void checkNotRevoked(Caller caller) {
+    PitonException revocation = findRevocation(caller);
+    if (revocation != null) {
+      throw revocation;
+    }
+  }
+
+  /** A rule that is newer than this policy has not been dropped. */
+  private boolean hasDroppedRule(TokenInfo.RuleVersion expected) {
+    TrustRule rule = findRule(expected.name());
+    return expected.version() <= version && (rule == null || rule.version() != expected.version());
+  }
+
+  public @Nullable TrustRule findRule(String name) {
+    return rules.stream().filter(rule -> rule.name().equals(name)).findFirst().orElse(null);
+  }
+
+  /** Like every other change, it returns the next version. */
+  public Policy withRevocations(Revocations newRevocations) {
+    return new Policy(version + 1, newRevocations, rules, redactions);
+  }
+
+  public Policy withRedactions(Redactions newRedactions) {
+    return new Policy(version + 1, revocations, rules, newRedactions);
+  }
+
+  /** Replaces a rule of the same name, whose tokens stay valid only if just its keys differ. */
+  public Policy withRule(TrustRule rule) {
+    TrustRule old = findRule(rule.name());
+    boolean isSameRule =
+        old != null && old.condition().equals(rule.condition()) && old.grant().equals(rule.grant());
+    List<TrustRule> newRules = new ArrayList<>(withoutRule(rule.name()).rules());
+    newRules.add(rule.withVersion(isSameRule ? requireNonNull(old).version() : version + 1));
+    return new Policy(version + 1, revocations, newRules, redactions);
+  }
+
+  public Policy withoutRule(String name) {
+    return new Policy(
+        version + 1,
+        revocations,
+        rules.stream().filter(rule -> !rule.name().equals(name)).toList(),
+        redactions);
+  }
+
+  private void writeTo(Encoder encoder) {
+    revocations.writeTo(encoder.writeVarint(version));
+    redactions.writeTo(encoder.writeList(rules, TrustRule.CODEC.writer()));
+  }
+
+  private static Policy readFrom(Decoder decoder) {
+    return new Policy(
+        decoder.readVarint(),
+        Revocations.readFrom(decoder),
+        decoder.readList(TrustRule.CODEC.reader()),
+        Redactions.readFrom(decoder));
+  }
+}

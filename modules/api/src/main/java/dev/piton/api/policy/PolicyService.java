@@ -1,0 +1,61 @@
+package dev.piton.api.policy;
+
+import dev.piton.api.Caller;
+import dev.piton.api.Deadline;
+import dev.piton.api.ServiceCall;
+import dev.piton.api.ServiceMethod;
+import dev.piton.api.ServiceRegistry;
+import dev.piton.model.Codec;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/** Reads and changes the {@link Policy}. A change needs the admin scope, and returns the result. */
+public final class PolicyService {
+  /** Returns the stores' policy to an admin, linearizably. */
+  public static final ServiceMethod<Boolean, Policy> READ =
+      new ServiceMethod<>("policy.read", ServiceCall.Kind.QUERY, Codec.NONE, Policy.CODEC);
+
+  /** For a downstream node: returns this node's policy if it is newer than the given version. */
+  public static final ServiceMethod<Long, Optional<Policy>> POLL =
+      new ServiceMethod<>(
+          "policy.poll", ServiceCall.Kind.LOOKUP, Codec.VARINT, Policy.CODEC.toOptionalCodec());
+
+  /** As {@link #POLL}, but waits a few seconds for a newer one. */
+  public static final ServiceMethod<Long, Optional<Policy>> AWAIT =
+      new ServiceMethod<>(
+          "policy.await", ServiceCall.Kind.LONG_POLL, Codec.VARINT, Policy.CODEC.toOptionalCodec());
+
+  public static final ServiceMethod<String, Policy> REVOKE_TOKEN =
+      createChange("revoke-token", Codec.STRING);
+  public static final ServiceMethod<String, Policy> REVOKE_SUBJECT =
+      createChange("revoke-subject", Codec.STRING);
+
+  public static final List<ServiceMethod<?, Policy>> CHANGES =
+      List.of(REVOKE_TOKEN, REVOKE_SUBJECT);
+
+  private static final Duration MAX_WAIT = Duration.ofSeconds(4);
+
+  private PolicyService() {}
+
+  private static <Q> ServiceMethod<Q, Policy> createChange(String name, Codec<Q> requestCodec) {
+    return new ServiceMethod<>(
+        "policy." + name, ServiceCall.Kind.WRITE, requestCodec, Policy.CODEC);
+  }
+
+  /** Lets downstream nodes follow {@code policies}. */
+  public static void addFollowerHandlers(ServiceRegistry registry, PolicyHolder policies) {
+    registry.addHandler(
+        POLL, (caller, version) -> awaitPolicy(caller, policies, version, Duration.ZERO));
+    registry.addHandler(
+        AWAIT, (caller, version) -> awaitPolicy(caller, policies, version, MAX_WAIT));
+  }
+
+  private static Optional<Policy> awaitPolicy(
+      Caller caller, PolicyHolder policies, long knownVersion, Duration timeout) {
+    if (!caller.token().isEmpty()) {
+      caller.checkIsAdmin();
+    }
+    return policies.awaitNewerPolicy(knownVersion, Deadline.after(timeout));
+  }
+}

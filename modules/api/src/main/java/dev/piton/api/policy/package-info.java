@@ -1,0 +1,2 @@
+/** The replicated access policy: revocations, rules for the exchange of tokens, and redactions. */
+package dev.piton.api.policy;

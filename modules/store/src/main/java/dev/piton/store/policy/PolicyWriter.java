@@ -1,0 +1,86 @@
+package dev.piton.store.policy;
+
+import dev.piton.api.Caller;
+import dev.piton.api.Deadline;
+import dev.piton.api.ServiceRegistry;
+import dev.piton.api.policy.Policy;
+import dev.piton.api.policy.PolicyService;
+import dev.piton.model.Limits;
+import dev.piton.model.PitonException;
+import dev.piton.store.entry.Outcome;
+import dev.piton.store.entry.UpdatePolicyCommand;
+import dev.piton.store.replication.LogClient;
+import dev.piton.store.storage.Storage;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.UnaryOperator;
+
+/** Handles {@link PolicyService} on a store. One change runs at a time. Thread-safe. */
+public final class PolicyWriter {
+  private final Storage storage;
+  private final LogClient logClient;
+
+  /** Held until the outcome of a proposal, which can outlast its request. */
+  private final Semaphore changePermit = new Semaphore(1, true);
+
+  public PolicyWriter(Storage storage, LogClient logClient) {
+    this.storage = storage;
+    this.logClient = logClient;
+  }
+
+  public void addHandlers(ServiceRegistry registry) {
+    registry.addHandler(PolicyService.READ, (caller, _) -> readPolicy(caller));
+    registry.addHandler(
+        PolicyService.REVOKE_TOKEN,
+        (caller, id) ->
+            changePolicy(caller, old -> old.withRevocations(old.revocations().addTokenId(id))));
+    registry.addHandler(
+        PolicyService.REVOKE_SUBJECT,
+        (caller, subject) ->
+            changePolicy(
+                caller,
+                old ->
+                    old.withRevocations(
+                        old.revocations()
+                            .addSubject(
+                                subject, logClient.readTime().toInstant().toEpochMilli()))));
+  }
+
+  private Policy readPolicy(Caller caller) {
+    caller.checkIsAdmin();
+    logClient.awaitReadIndex();
+    return storage.getPolicies().readPolicy();
+  }
+
+  private Policy changePolicy(Caller caller, UnaryOperator<Policy> change) {
+    caller.checkIsAdmin();
+    if (!Deadline.after(LogClient.LEADER_TIMEOUT).acquirePermits(changePermit, 1)) {
+      throw PitonException.overloaded("another change of the policy is in progress");
+    }
+    CompletableFuture<Outcome> outcome = CompletableFuture.completedFuture(Outcome.REJECTED);
+    Policy next;
+    try {
+      OptionalLong term = logClient.getLeaderTerm();
+      Policy old = readPolicy(caller);
+      old.checkNotRevoked(caller);
+      next = change.apply(old);
+      byte[] encoded = Policy.CODEC.encode(next);
+      Limits.checkLimit("policy size_bytes", encoded.length, Policy.MAX_ENCODED_BYTES);
+      logClient.getFence().announcePolicy(next);
+      // An admin may revoke the token of this request.
+      outcome =
+          logClient.proposeEntry(
+              term, new UpdatePolicyCommand(old.version(), encoded), null, _ -> true);
+    } finally {
+      var _ = outcome.thenRunAsync(this::endChange, Thread::startVirtualThread);
+    }
+    LogClient.awaitApplied(outcome, LogClient.COMMIT_TIMEOUT);
+    return next;
+  }
+
+  private void endChange() {
+    logClient.getFence().announcePolicy(null);
+    changePermit.release();
+  }
+}

@@ -1,0 +1,2 @@
+/** The leader's changes of the access policy. */
+package dev.piton.store.policy;
