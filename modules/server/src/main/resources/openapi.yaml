@@ -1035,6 +1035,11 @@ components:
           items: {type: string}
         release: {type: string, description: "The node's release, such as 0.7.0."}
         cluster_version: {type: [integer, 'null'], description: 'On a store: the replicated version, which gates new features.'}
+        policy_version: {type: integer, description: The version of the access policy that the node enforces.}
+        joined_hosts:
+          type: array
+          description: 'On a region cache: the name, subject, state, sequence, release and age_millis of each recent report of a joined host.'
+          items: {type: object}
         configured_epoch: {type: string, description: The epoch in the node's configuration.}
         history: {type: [string, 'null'], description: The id of the history that the node holds.}
         ready: {type: boolean}

@@ -45,7 +45,11 @@ public record Caller(
   }
 
   public Caller(String subject, Scope scope, String token) {
-    this(subject, scope, token, null, null);
+    this(subject, scope, token, null);
+  }
+
+  public Caller(String subject, Scope scope, String token, @Nullable String draftKey) {
+    this(subject, scope, token, draftKey, null);
   }
 
   /** Throws unless a token can have {@code subject}. */

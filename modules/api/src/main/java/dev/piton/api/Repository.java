@@ -1,6 +1,5 @@
 package dev.piton.api;
 
-import dev.piton.api.policy.Policy;
 import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
 import dev.piton.model.ChangesetId;

@@ -48,6 +48,7 @@ public record ClusterStatus(
    *
    * @param state {@code ready}, {@code not-ready}, {@code unresponsive}, {@code unknown}, {@code
    *     paused} or {@code stopped}
+   * @param url for a joined host, {@code joined:} and the subject of its token
    * @param sequence the newest that the node knows; null if it did not respond
    * @param release null if it did not respond, or runs 0.6.0
    */
@@ -100,7 +101,11 @@ public record ClusterStatus(
       observations = probes.stream().map(CompletableFuture::join).toList();
     }
     compareHistories(observations);
-    List<NodeStatus> nodes = observations.stream().map(Observation::toStatus).toList();
+    List<NodeStatus> nodes =
+        new ArrayList<>(observations.stream().map(Observation::toStatus).toList());
+    nodes.addAll(
+        JoinedHostStatuses.listHosts(
+            observations.stream().flatMap(node -> Stream.ofNullable(node.status)).toList()));
     List<Observation> stores =
         observations.stream()
             .filter(node -> node.entry.role().equals(Role.STORE.getWireName()))

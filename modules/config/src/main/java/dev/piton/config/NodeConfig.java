@@ -1,5 +1,7 @@
 package dev.piton.config;
 
+import static java.util.Objects.requireNonNull;
+
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
@@ -41,14 +43,18 @@ public record NodeConfig(
   /**
    * The node's key material.
    *
-   * @param keyStore PKCS12: the node's private key and certificate
+   * @param optionalKeyStore PKCS12: the node's private key and certificate; null on a joined host
    * @param caCertificate PEM: the authority that signs node certificates
    * @param tokenKeys JSON Web Key Set: the public keys that verify tokens
    */
-  public record KeyFiles(Path keyStore, Path caCertificate, Path tokenKeys) {
+  public record KeyFiles(@Nullable Path optionalKeyStore, Path caCertificate, Path tokenKeys) {
+    public Path keyStore() {
+      return requireNonNull(optionalKeyStore, "a joined host has no key store");
+    }
+
     /** Has a file for each epoch in which a store had a history. It outlasts the data directory. */
     public Path getStartedEpochsDirectory() {
-      return keyStore.resolveSibling("started-epochs");
+      return keyStore().resolveSibling("started-epochs");
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.piton.security;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -70,7 +71,9 @@ class TokenVerifierTest {
     Scope rootScope = new Scope(List.of(RepositoryPath.ROOT), false);
     for (Scope scope : List.of(Scope.READ, Scope.ADMIN, landScope, rootScope)) {
       String token = issuer.issueToken("ci", scope, EXPIRY);
-      assertThat(verifyToken(token)).isEqualTo(new Caller("ci", scope, token));
+      Caller caller = verifyToken(token);
+      assertThat(caller).isEqualTo(new Caller("ci", scope, token, null, caller.info()));
+      assertThat(requireNonNull(caller.info()).id()).isEqualTo(UnverifiedTokens.readTokenId(token));
     }
   }
 

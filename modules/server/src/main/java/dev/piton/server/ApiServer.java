@@ -127,7 +127,9 @@ final class ApiServer implements AutoCloseable {
         config.epoch(),
         new HistoryGuard(config.epoch(), backend.getHistory(), backend.getRepository()::readMain),
         backend::findClusterTime,
-        backend::getTimeBounds);
+        backend::getTimeBounds,
+        backend.getRepository()::getPolicy,
+        backend::findRefusal);
   }
 
   private List<Route> createRoutes() {
@@ -140,7 +142,13 @@ final class ApiServer implements AutoCloseable {
             new WriteEndpoints(repository).getRoutes(),
             new GitEndpoints(repository).getRoutes(),
             new RpcEndpoints(repository, backend.getFeedSource()).getRoutes(),
-            new NodeEndpoints(backend::getStatus, backend.getHistory(), tokenVerifier, registry)
+            new NodeEndpoints(
+                    backend::getStatus,
+                    backend.getHistory(),
+                    tokenVerifier,
+                    repository::getPolicy,
+                    backend::listJoinedHosts,
+                    registry)
                 .getRoutes(),
             hostRoutes.createRoutes(repository, queries),
             backend.getRoutes())
@@ -161,6 +169,10 @@ final class ApiServer implements AutoCloseable {
     http.close();
     admission.close();
     registry.close();
+  }
+
+  void abortRevokedRequests() {
+    handler.abortRevokedRequests();
   }
 
   void abortOverdueRequests(Duration diskStallTime) {

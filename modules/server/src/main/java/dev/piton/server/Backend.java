@@ -5,6 +5,7 @@ import dev.piton.api.HistoryId;
 import dev.piton.api.Repository;
 import dev.piton.config.NodeConfig;
 import dev.piton.security.TimeBounds;
+import dev.piton.server.access.JoinedHosts;
 import dev.piton.server.endpoint.NodeStatus;
 import dev.piton.server.http.Route;
 import dev.piton.server.http.ServedHistory;
@@ -24,6 +25,16 @@ interface Backend extends AutoCloseable {
 
   default ServedHistory getHistory() {
     return () -> HistoryId.LEGACY;
+  }
+
+  /** Returns why this node must serve no one, if it must not. */
+  default Optional<String> findRefusal() {
+    return Optional.empty();
+  }
+
+  /** Returns the hosts that report to this node. */
+  default List<JoinedHosts.Entry> listJoinedHosts() {
+    return List.of();
   }
 
   /** Contacts no other node. */

@@ -15,6 +15,10 @@ import dev.piton.client.PitonClient;
 import dev.piton.client.routing.RoutingPolicy;
 import dev.piton.config.NodeConfig;
 import dev.piton.security.TimeBounds;
+import dev.piton.security.TokenVerifier;
+import dev.piton.server.access.HostEnrollment;
+import dev.piton.server.access.JoinedHosts;
+import dev.piton.server.access.PolicyFollower;
 import dev.piton.server.backup.BackupEndpoint;
 import dev.piton.server.backup.VerificationEndpoint;
 import dev.piton.server.endpoint.NodeStatus;
@@ -28,6 +32,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A cache of any tier over the upstream nodes. */
@@ -42,6 +47,9 @@ final class CacheBackend implements Backend {
   private final PitonClient upstream;
   private final CacheRepository cache;
   private final BooleanSupplier isNodeReady;
+  private final PolicyFollower policyFollower;
+  private final JoinedHosts joinedHosts = new JoinedHosts();
+  private volatile Supplier<Optional<String>> refusal = Optional::empty;
 
   private CacheBackend(
       NodeConfig config,
@@ -56,6 +64,29 @@ final class CacheBackend implements Backend {
     this.upstream = upstream;
     this.cache = cache;
     this.isNodeReady = isNodeReady;
+    PolicyRecord.attachRecord(config, history, cache.getPolicies());
+    policyFollower = new PolicyFollower(upstream, cache.getPolicies(), cache.getServices());
+  }
+
+  /** For a region cache. */
+  void acceptJoins(TokenVerifier verifier) {
+    joinedHosts.addHandler(cache.getServices(), config, verifier);
+  }
+
+  /** For a joined host. */
+  void reportTo(HostEnrollment enrollment) {
+    refusal = enrollment::findRefusal;
+    enrollment.setStatus(this::getStatus);
+  }
+
+  @Override
+  public Optional<String> findRefusal() {
+    return refusal.get();
+  }
+
+  @Override
+  public List<JoinedHosts.Entry> listJoinedHosts() {
+    return joinedHosts.listHosts();
   }
 
   static CacheBackend open(
@@ -80,12 +111,13 @@ final class CacheBackend implements Backend {
   }
 
   /**
-   * Waits until an upstream node has reported the stores' time, or none can. Otherwise the first
-   * requests would read the disk cache with tokens that only the local clock has checked.
+   * Waits until an upstream node has reported the stores' time and its policy, or none can.
+   * Otherwise the first requests would read the disk cache with tokens that only the local clock
+   * has checked.
    */
   void awaitClusterTime() throws InterruptedException {
     Deadline deadline = Deadline.after(FIRST_PROBE_TIMEOUT);
-    while (clock.findClusterTime(Instant.now()).isEmpty()
+    while ((clock.findClusterTime(Instant.now()).isEmpty() || !policyFollower.hasFirstOutcome())
         && !upstream.hasEveryProbeFailed()
         && !deadline.isExpired()) {
       Thread.sleep(PROBE_POLL_INTERVAL);
@@ -133,7 +165,10 @@ final class CacheBackend implements Backend {
     CacheStatus status = cache.getStatus();
     return NodeStatus.of(
         config,
-        status.isReady() && isNodeReady.getAsBoolean() && history.findRejectionReason().isEmpty(),
+        status.isReady()
+            && isNodeReady.getAsBoolean()
+            && history.findRejectionReason().isEmpty()
+            && findRefusal().isEmpty(),
         false,
         false,
         status.sequence(),
@@ -223,6 +258,7 @@ final class CacheBackend implements Backend {
 
   @Override
   public void close() {
+    policyFollower.close();
     cache.close();
     upstream.close();
   }

@@ -11,6 +11,8 @@ import dev.piton.consensus.CorruptLogException;
 import dev.piton.consensus.SupersededException;
 import dev.piton.model.PitonException;
 import dev.piton.security.TlsContexts;
+import dev.piton.server.access.HostEnrollment;
+import dev.piton.server.access.JoinOptions;
 import dev.piton.server.admission.AdmissionLimits;
 import dev.piton.server.store.SpaceRecovery;
 import dev.piton.server.store.StoreRecovery;
@@ -26,6 +28,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,7 +44,8 @@ public final class Node {
 
   private static final Duration RELOAD_INTERVAL = Duration.ofMillis(500);
 
-  private final ReloadingFile<NodeConfig> configFile;
+  private final Supplier<NodeConfig> configSource;
+  private final @Nullable HostEnrollment enrollment;
   private final SSLContext tlsContext;
   private final HttpTransport transport;
   private final HostRoutes hostRoutes;
@@ -53,13 +57,15 @@ public final class Node {
   private NodeConfig lastReadConfig;
 
   private Node(
-      ReloadingFile<NodeConfig> configFile,
+      Supplier<NodeConfig> configSource,
+      @Nullable HostEnrollment enrollment,
       NodeConfig config,
       SSLContext tlsContext,
       HttpTransport transport,
       HostRoutes hostRoutes) {
     this.hostRoutes = config.role() == Role.HOST ? hostRoutes : HostRoutes.NONE;
-    this.configFile = configFile;
+    this.configSource = configSource;
+    this.enrollment = enrollment;
     this.config = config;
     this.lastReadConfig = config;
     this.tlsContext = tlsContext;
@@ -79,19 +85,55 @@ public final class Node {
       throws IOException {
     NodeConfig config = configFile.getValue();
     SSLContext tlsContext = TlsContexts.createNodeContext(config.keys());
+    runWithTransport(
+        tlsContext,
+        transport -> {
+          Node node =
+              new Node(
+                  configFile::reloadIfChanged, null, config, tlsContext, transport, hostRoutes);
+          if (config.role() == Role.STORE) {
+            node.discardUnmarkedState();
+            try (DataDirectory directory = DataDirectory.open(config)) {
+              StoreRestorer.checkNoIncompleteRestore(directory.getStateDirectory());
+              node.runStore(directory.getStateDirectory());
+            }
+          } else {
+            node.runCache(launcher);
+          }
+        });
+  }
+
+  /** As {@link #runNode}, for a host that has no node directory. */
+  public static void runJoinedHost(JoinOptions options, HostRoutes hostRoutes, Path launcher)
+      throws IOException {
+    SSLContext tlsContext = TlsContexts.createJoinContext(options.caFile());
+    runWithTransport(
+        tlsContext,
+        transport -> {
+          try (HostEnrollment enrollment = new HostEnrollment(options, transport)) {
+            enrollment.join();
+            new Node(
+                    enrollment::getConfig,
+                    enrollment,
+                    enrollment.getConfig(),
+                    tlsContext,
+                    transport,
+                    hostRoutes)
+                .runCache(launcher);
+          }
+        });
+  }
+
+  @FunctionalInterface
+  private interface NodeTask {
+    void runTask(HttpTransport transport) throws IOException, InterruptedException;
+  }
+
+  private static void runWithTransport(SSLContext tlsContext, NodeTask task) throws IOException {
     try (HttpTransport transport =
         new HttpTransport(
             tlsContext, HttpTransport.ReceiveWindows.ofHeap(Runtime.getRuntime().maxMemory()))) {
-      Node node = new Node(configFile, config, tlsContext, transport, hostRoutes);
-      if (config.role() == Role.STORE) {
-        node.discardUnmarkedState();
-        try (DataDirectory directory = DataDirectory.open(config)) {
-          StoreRestorer.checkNoIncompleteRestore(directory.getStateDirectory());
-          node.runStore(directory.getStateDirectory());
-        }
-      } else {
-        node.runCache(launcher);
-      }
+      task.runTask(transport);
     } catch (InterruptedException e) {
       LOG.info("interrupted before the node had started or drained");
     } catch (IOException | UncheckedIOException e) {
@@ -118,6 +160,7 @@ public final class Node {
         warmUp.start();
       }
       try (ApiServer server = startCacheServer(backend)) {
+        reportStatus(backend);
         CacheHistory history = backend.getHistory();
         while (serveUntilStopped(backend, server, history.getReplacement())) {
           HistoryId restoredId = history.getReplacement().join();
@@ -129,10 +172,17 @@ public final class Node {
           history = backend.getHistory();
           backend.awaitClusterTime();
           server.replaceBackend(backend);
+          reportStatus(backend);
         }
       } finally {
         backend.close();
       }
+    }
+  }
+
+  private void reportStatus(CacheBackend backend) {
+    if (enrollment != null) {
+      backend.reportTo(enrollment);
     }
   }
 
@@ -158,6 +208,9 @@ public final class Node {
             clock,
             transport,
             () -> !warmUp.isRunning() && tokenKeys.hasValidKey());
+    if (config.role() == Role.REGION) {
+      backend.acceptJoins(tokenKeys.getVerifier());
+    }
     hostRoutes.useCache(backend.getRepository());
     return backend;
   }
@@ -281,6 +334,7 @@ public final class Node {
         return;
       } catch (TimeoutException _) {
         server.abortOverdueRequests(backend.getDiskStallTime());
+        server.abortRevokedRequests();
         tokenKeys.saveRevocations();
         backend.runPeriodicTasks();
         reloadPeers(backend::updatePeers);
@@ -303,7 +357,7 @@ public final class Node {
   }
 
   private void reloadPeers(Consumer<NodeConfig> peerUpdater) {
-    NodeConfig newConfig = configFile.reloadIfChanged();
+    NodeConfig newConfig = configSource.get();
     if (newConfig.equals(lastReadConfig)) {
       return;
     }

@@ -68,6 +68,7 @@ final class StoreBackend implements Backend {
     this.peers = peers;
     this.spaceRecovery = spaceRecovery;
     history = new StoreHistory(config, store, mayBeginLog);
+    PolicyRecord.attachRecord(config, history, store.getPolicies());
     status = new StoreStatusReader(config, store, history, hasTokenKey);
     handover = new LeadershipHandover(store.getLog(), peers, status::readNodeStatus);
   }

@@ -1,6 +1,7 @@
 package dev.piton.api.policy;
 
 import dev.piton.api.Deadline;
+import dev.piton.api.Policy;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;

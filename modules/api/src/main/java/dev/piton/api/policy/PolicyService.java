@@ -2,6 +2,7 @@ package dev.piton.api.policy;
 
 import dev.piton.api.Caller;
 import dev.piton.api.Deadline;
+import dev.piton.api.Policy;
 import dev.piton.api.ServiceCall;
 import dev.piton.api.ServiceMethod;
 import dev.piton.api.ServiceRegistry;

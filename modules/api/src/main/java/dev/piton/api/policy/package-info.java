@@ -1,2 +1,2 @@
-/** The replicated access policy: revocations, rules for the exchange of tokens, and redactions. */
+/** Distributes and changes the {@link dev.piton.api.Policy}. */
 package dev.piton.api.policy;

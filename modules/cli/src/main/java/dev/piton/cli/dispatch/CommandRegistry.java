@@ -1,5 +1,6 @@
 package dev.piton.cli.dispatch;
 
+import dev.piton.cli.access.RevokeCommand;
 import dev.piton.cli.framework.JobArguments;
 import dev.piton.cli.framework.JobCommand;
 import dev.piton.cli.git.ExportCommand;
@@ -89,6 +90,7 @@ final class CommandRegistry {
     FACTORIES.put("cluster", () -> new ClusterCommand());
     FACTORIES.put("deploy", () -> new DeployCommand());
     FACTORIES.put("token", () -> new TokenCommand());
+    FACTORIES.put("revoke", () -> new RevokeCommand());
     FACTORIES.put("store", () -> new StoreCommand());
     FACTORIES.put("verify", () -> new VerifyCommand());
     FACTORIES.put("backup", () -> new BackupCommand());

@@ -10,10 +10,13 @@ import dev.piton.config.Role;
 import dev.piton.mount.MountService;
 import dev.piton.server.HostRoutes;
 import dev.piton.server.Node;
+import dev.piton.server.access.JoinOptions;
 import dev.piton.server.observability.LogConfigurator;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -24,12 +27,20 @@ import picocli.CommandLine.Option;
       "The log goes to standard error, one JSON object per line. SIGTERM drains the node."
     })
 public final class ServeCommand implements Subcommand {
-  @Option(
-      names = "--config",
-      required = true,
-      paramLabel = "FILE",
-      description = "The node's configuration.")
-  private Path configFile;
+  private static final class Source {
+    @Option(
+        names = "--config",
+        required = true,
+        paramLabel = "FILE",
+        description = "The node's configuration.")
+    private Path configFile;
+
+    @ArgGroup(exclusive = false)
+    private @Nullable JoinArguments join;
+  }
+
+  @ArgGroup(multiplicity = "1")
+  private Source source;
 
   /**
    * Lets one request id be followed through every tier. Off by default, because each request then
@@ -49,17 +60,36 @@ public final class ServeCommand implements Subcommand {
 
   @Override
   public void run(Invocation invocation) throws IOException {
-    ReloadingFile<NodeConfig> config = new ReloadingFile<>(configFile, NodeConfigFile::read);
-    checkProfile(config.getValue().role());
+    if (source.join != null) {
+      JoinOptions options = source.join.toOptions();
+      Node.runJoinedHost(
+          options,
+          prepareNode(invocation, options.readName(), options.dataDirectory()),
+          invocation.getExecutable());
+      return;
+    }
+    ReloadingFile<NodeConfig> file = new ReloadingFile<>(source.configFile, NodeConfigFile::read);
+    NodeConfig config = file.getValue();
+    checkProfile(config.role());
+    Node.runNode(
+        file,
+        prepareNode(invocation, config.name(), config.dataDirectory()),
+        invocation.getExecutable());
+  }
+
+  /** Starts the log, and returns the routes that the node has if it is a host. */
+  private HostRoutes prepareNode(Invocation invocation, String name, Path dataDirectory) {
     LogConfigurator.startLogging(
-        config.getValue().name(),
+        name,
         invocation.getStderr().getStream(),
         logsRequests || invocation.getVariable("PITON_DEBUG").isPresent());
-    MountService mounts =
+    return hostRoutes.apply(
         new MountService(
-            config.getValue().dataDirectory(),
-            invocation.getExecutable().resolveSibling("../libexec/piton-mount-helper").normalize());
-    Node.runNode(config, hostRoutes.apply(mounts), invocation.getExecutable());
+            dataDirectory,
+            invocation
+                .getExecutable()
+                .resolveSibling("../libexec/piton-mount-helper")
+                .normalize()));
   }
 
   /** The launcher chose the JVM's options, among them the heap size, without a TOML parser. */
@@ -72,7 +102,7 @@ public final class ServeCommand implements Subcommand {
     String actual = System.getProperty("piton.profile", expected);
     if (!actual.equals(expected)) {
       throw new ConfigException(
-          configFile,
+          source.configFile,
           "the JVM has the options of profile=%s; write role = \"%s\" on one line of a regular file, without escapes"
               .formatted(actual, role.getWireName()));
     }

@@ -8,6 +8,8 @@ import dev.piton.cli.framework.JsonOption;
 import dev.piton.cli.framework.Subcommand;
 import dev.piton.cluster.ClusterAuthority;
 import dev.piton.model.RepositoryPath;
+import dev.piton.security.TokenIssuer;
+import dev.piton.security.UnverifiedTokens;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -53,6 +55,11 @@ final class TokenIssueCommand implements Subcommand {
   private boolean isAdmin;
 
   @Option(
+      names = "--host",
+      description = "Permit hosts to join with this token, which cannot write.")
+  private boolean isHost;
+
+  @Option(
       names = "--expires-in",
       paramLabel = "DURATION",
       defaultValue = "30d",
@@ -62,16 +69,25 @@ final class TokenIssueCommand implements Subcommand {
 
   @Mixin private JsonOption json;
 
-  private record IssuedToken(String token, String subject, String expiry) {}
+  private record IssuedToken(String token, String subject, String expiry, String tokenId) {}
 
   @Override
   public void run(Invocation invocation) {
     Scope scope = createScope();
     Instant expiry = Instant.now().plus(validity).truncatedTo(ChronoUnit.SECONDS);
+    if (isHost && !scope.equals(Scope.READ)) {
+      throw new CommandException(
+          ExitCode.USAGE, "a token with --host can only read; omit the other permissions");
+    }
+    TokenIssuer issuer = ClusterAuthority.open(directory).readTokenIssuer();
     String token =
-        ClusterAuthority.open(directory).readTokenIssuer().issueToken(subject, scope, expiry);
+        isHost ? issuer.issueHostToken(subject, expiry) : issuer.issueToken(subject, scope, expiry);
     if (json.isEnabled()) {
-      invocation.getStdout().printJson(new IssuedToken(token, subject, expiry.toString()));
+      invocation
+          .getStdout()
+          .printJson(
+              new IssuedToken(
+                  token, subject, expiry.toString(), UnverifiedTokens.readTokenId(token)));
     } else {
       invocation.getStdout().printLine(token);
     }

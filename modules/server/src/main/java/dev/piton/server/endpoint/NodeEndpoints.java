@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.HistoryId;
+import dev.piton.api.Policy;
 import dev.piton.api.RequestContext;
 import dev.piton.client.protocol.Json;
 import dev.piton.model.PitonException;
@@ -28,6 +29,8 @@ public final class NodeEndpoints {
   private final Supplier<NodeStatus> status;
   private final ServedHistory history;
   private final TokenVerifier tokenVerifier;
+  private final Supplier<Policy> policy;
+  private final Supplier<? extends List<?>> joinedHosts;
   private final PrometheusMeterRegistry registry;
 
   /** Bounds the threads and the snapshots of concurrent scrapes. */
@@ -37,7 +40,11 @@ public final class NodeEndpoints {
       Supplier<NodeStatus> status,
       ServedHistory history,
       TokenVerifier tokenVerifier,
+      Supplier<Policy> policy,
+      Supplier<? extends List<?>> joinedHosts,
       PrometheusMeterRegistry registry) {
+    this.policy = policy;
+    this.joinedHosts = joinedHosts;
     this.history = history;
     this.tokenVerifier = tokenVerifier;
     this.status = status;
@@ -61,6 +68,8 @@ public final class NodeEndpoints {
             .putPOJO("token_key_ids", tokenVerifier.readKeyIds())
             .putPOJO("listed_token_key_ids", tokenVerifier.getListedKeyIds())
             .putPOJO("revoked_token_key_ids", tokenVerifier.readRevokedKeyIds())
+            .put("policy_version", policy.get().version())
+            .putPOJO("joined_hosts", joinedHosts.get())
             .put("release", NodeStatus.RELEASE)
             .put("configured_epoch", current.epoch())
             .put("history", historyId.isNone() ? null : historyId.toString()));

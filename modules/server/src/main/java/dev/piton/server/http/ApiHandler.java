@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Caller;
 import dev.piton.api.LandResult;
+import dev.piton.api.Policy;
 import dev.piton.api.RequestContext;
 import dev.piton.api.RequestWaits;
 import dev.piton.client.protocol.ErrorBody;
@@ -138,6 +139,11 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
       callback.failed(new Request.Handler.AbortException(e));
       return;
     }
+    try {
+      var _ = service.authenticator().identifyHost(request);
+    } catch (PitonException _) {
+      // Such a host gets the response of an anonymous client.
+    }
     Health current = isDraining ? new Health(false, false, false) : health.get();
     service.authenticator().setNodeHeaders(request, response, ChronoUnit.MILLIS);
     service.authenticator().getHistoryGuard().setHistoryHeader(request, response);
@@ -183,6 +189,14 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
     }
   }
 
+  /** Ends each response in progress whose token the policy has revoked, such as a watch. */
+  public void abortRevokedRequests() {
+    Policy policy = service.authenticator().getPolicy();
+    if (policy.version() > 0) {
+      runningCalls.forEach(call -> call.abortIfRevoked(policy));
+    }
+  }
+
   private static String chooseRequestId(Request request) {
     String id = request.getHeaders().get(Headers.REQUEST_ID);
     return id != null && REQUEST_ID.matcher(id).matches()
@@ -225,7 +239,7 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
     /** The estimate of the stores' time at {@link #startNanos} by which the token was checked. */
     private Optional<Instant> checkedTime = Optional.empty();
 
-    private int checkedRevokedKeyCount;
+    private long checkedRevocationCount;
 
     Call(Request request, Response response, Callback callback, ConnectionAccount account) {
       Service current = service;
@@ -244,7 +258,7 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
     void admitRequest() {
       try {
         checkedTime = authenticator.findClusterTime();
-        checkedRevokedKeyCount = authenticator.getRevokedKeyCount();
+        checkedRevocationCount = authenticator.getRevocationCount();
         caller = authenticator.authenticate(request);
         account.setPeer(Peer.CLIENT);
         route = router.findRoute(request.getMethod(), request.getHttpURI().getPath());
@@ -275,7 +289,11 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
 
     @Override
     public String getSubject() {
-      return requireNonNull(caller).subject();
+      Caller sender = requireNonNull(caller);
+      // The hosts of a pool share a token, and each gets the share of a node.
+      return sender.isHost()
+          ? sender.subject() + "@" + Request.getRemoteAddr(request)
+          : sender.subject();
     }
 
     @Override
@@ -306,10 +324,26 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
       try {
         ScopedValue.where(Headers.CURRENT_REQUEST_ID, requestId)
             .where(RequestContext.CURRENT, ticket)
+            .where(Caller.CURRENT, requireNonNull(caller))
             .where(RequestWaits.CURRENT, waits)
             .run(() -> runEndpoint(ticket));
       } finally {
         runningCalls.remove(this);
+      }
+    }
+
+    /** {@link #prepareCommit} covers a response that has not begun, and the leader a write. */
+    void abortIfRevoked(Policy policy) {
+      Caller sender = requireNonNull(caller);
+      PitonException revocation = policy.findRevocation(sender);
+      if (revocation != null
+          && channel.hasBegunResponse()
+          && !requireNonNull(route).canWriteChange()) {
+        channel.abort(revocation);
+        // An idle response would notice only at its next write. A node's connection is shared.
+        if (account.getPeer() != Peer.NODE) {
+          endPoint.close(revocation);
+        }
       }
     }
 
@@ -424,7 +458,7 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
 
     /**
      * An upstream response can give a cache its first time, correct it after a pause, or revoke a
-     * key.
+     * key or a token.
      */
     @Override
     public void checkExpiry() {
@@ -432,17 +466,17 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
           authenticator
               .findClusterTime()
               .map(now -> now.minusNanos(System.nanoTime() - startNanos));
-      int revokedKeyCount = authenticator.getRevokedKeyCount();
+      long revocationCount = authenticator.getRevocationCount();
       boolean isTimeCorrected =
           time.isPresent()
               && checkedTime
                   .filter(checked -> checked.plus(MAX_TIME_CORRECTION).isAfter(time.get()))
                   .isEmpty();
-      if ((isTimeCorrected || revokedKeyCount != checkedRevokedKeyCount)
+      if ((isTimeCorrected || revocationCount != checkedRevocationCount)
           && !requireNonNull(route).canWriteChange()) {
         authenticator.identifyCaller(request);
         checkedTime = time;
-        checkedRevokedKeyCount = revokedKeyCount;
+        checkedRevocationCount = revocationCount;
       }
     }
 

@@ -1,6 +1,7 @@
 package dev.piton.server.http;
 
 import dev.piton.api.Caller;
+import dev.piton.api.Policy;
 import dev.piton.api.Scope;
 import dev.piton.client.protocol.Headers;
 import dev.piton.model.ErrorCode;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** Identifies the sender of a request, offline. Thread-safe. */
 public final class Authenticator {
   private static final String BEARER_PREFIX = "Bearer ";
+  private static final String HOST_ATTRIBUTE = "dev.piton.host";
 
   private final TokenVerifier verifier;
   private final String epoch;
@@ -30,14 +32,23 @@ public final class Authenticator {
 
   private final Supplier<Optional<Instant>> clusterTime;
   private final Supplier<TimeBounds> timeBounds;
+  private final Supplier<Policy> policy;
+  private final Supplier<Optional<String>> refusal;
 
-  /** {@code clusterTime} returns the time of a majority of the stores, if this node knows it. */
+  /**
+   * @param clusterTime returns the time of a majority of the stores, if this node knows it
+   * @param refusal returns why this node must serve no one, if it must not
+   */
   public Authenticator(
       TokenVerifier verifier,
       String epoch,
       HistoryGuard historyGuard,
       Supplier<Optional<Instant>> clusterTime,
-      Supplier<TimeBounds> timeBounds) {
+      Supplier<TimeBounds> timeBounds,
+      Supplier<Policy> policy,
+      Supplier<Optional<String>> refusal) {
+    this.policy = policy;
+    this.refusal = refusal;
     this.timeBounds = timeBounds;
     this.clusterTime = clusterTime;
     this.historyGuard = historyGuard;
@@ -45,9 +56,16 @@ public final class Authenticator {
     this.epoch = epoch;
   }
 
-  /** A token decides if there is one. Otherwise a node's certificate permits reads only. */
+  /**
+   * A token decides if there is one. Otherwise a node's certificate or a joined host's token
+   * permits reads only.
+   */
   Caller authenticate(Request request) {
     Caller caller = identifyCaller(request);
+    Optional<String> reason = refusal.get();
+    if (reason.isPresent() && !HistoryGuard.isDiagnostic(request)) {
+      throw PitonException.unavailable(reason.get());
+    }
     historyGuard.checkRequest(request);
     return caller;
   }
@@ -60,14 +78,18 @@ public final class Authenticator {
     return clusterTime.get();
   }
 
-  /** Returns a value that changes when a key is revoked. */
-  int getRevokedKeyCount() {
-    return verifier.getRevokedKeyCount();
+  /** Returns a value that changes when a key or a token is revoked. */
+  long getRevocationCount() {
+    return verifier.getRevokedKeyCount() + policy.get().version();
+  }
+
+  Policy getPolicy() {
+    return policy.get();
   }
 
   /** Tells a node the stores' time, rounded down to {@code unit}, and its revoked keys. */
   void setNodeHeaders(Request request, Response response, ChronoUnit unit) {
-    if (findCertificate(request) != null) {
+    if (isFromNode(request)) {
       clusterTime
           .get()
           .ifPresent(time ->
@@ -100,20 +122,56 @@ public final class Authenticator {
     }
   }
 
+  private Caller verifyToken(String token) {
+    Caller caller = verifier.verify(token, epoch, timeBounds.get());
+    policy.get().checkNotRevoked(caller);
+    return caller;
+  }
+
+  /**
+   * Returns the joined host that sent {@code request}, or null. A bad host token is UNAVAILABLE, so
+   * that the job behind it does not take its own token for invalid.
+   */
+  @Nullable Caller identifyHost(Request request) {
+    String token = request.getHeaders().get(Headers.HOST_TOKEN);
+    if (token == null) {
+      return null;
+    }
+    Caller host;
+    try {
+      host = verifyToken(token);
+    } catch (PitonException e) {
+      throw PitonException.unavailable("the region rejects this host's token: " + e.getMessage());
+    }
+    if (!host.isHost()) {
+      throw PitonException.unavailable(Headers.HOST_TOKEN + " was not issued with --host");
+    }
+    request.setAttribute(HOST_ATTRIBUTE, true);
+    return new Caller(host.subject(), Scope.READ, "", null, host.info());
+  }
+
+  /** Returns whether the sender has proved to be a node, with a certificate or as a joined host. */
+  static boolean isFromNode(Request request) {
+    return findCertificate(request) != null || request.getAttribute(HOST_ATTRIBUTE) != null;
+  }
+
   Caller identifyCaller(Request request) {
     checkCertificate(request);
+    Caller host = identifyHost(request);
     String authorization = request.getHeaders().get(HttpHeader.AUTHORIZATION);
     if (authorization != null) {
       String token = GitRequests.findBasicToken(request.getHttpURI().getPath(), authorization);
       if (token != null) {
-        return verifier.verify(token, epoch, timeBounds.get());
+        return verifyToken(token);
       }
       if (!authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
         throw new PitonException(
             ErrorCode.UNAUTHENTICATED, "the Authorization header is not a Bearer token");
       }
-      return verifier.verify(
-          authorization.substring(BEARER_PREFIX.length()).strip(), epoch, timeBounds.get());
+      return verifyToken(authorization.substring(BEARER_PREFIX.length()).strip());
+    }
+    if (host != null) {
+      return host;
     }
     X509Certificate certificate = findCertificate(request);
     if (certificate == null) {

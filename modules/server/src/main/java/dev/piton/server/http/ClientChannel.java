@@ -43,6 +43,7 @@ final class ClientChannel {
   private volatile long lastWriteNanos = System.nanoTime();
   private long stalledNanos;
   private long movedBytes;
+  private volatile boolean hasBegunResponse;
 
   ClientChannel(
       Request request, Response response, ConnectionAccount account, Runnable beforeCommit) {
@@ -75,6 +76,7 @@ final class ClientChannel {
     checkIsOpen();
     if (!response.isCommitted()) {
       beforeCommit.run();
+      hasBegunResponse = true;
       if (!isLast) {
         requireFraming();
       }
@@ -132,6 +134,10 @@ final class ClientChannel {
   long getStallNanos() {
     Wait current = wait;
     return current == null ? 0 : System.nanoTime() - current.stalledSinceNanos();
+  }
+
+  boolean hasBegunResponse() {
+    return hasBegunResponse;
   }
 
   boolean hasFailed() {

@@ -30,7 +30,7 @@ public final class HistoryGuard {
   /** Never blocks. Without a history, it leaves the epoch to {@link #resolveEpoch}. */
   void checkRequest(Request request) {
     HistoryId required = HistoryId.tryParse(request.getHeaders().get(Headers.HISTORY));
-    if (required != null && !required.isNone() && isFromNode(request)) {
+    if (required != null && !required.isNone() && Authenticator.isFromNode(request)) {
       history.recordRequiredHistory(required);
       HistoryId served = history.getHistoryId();
       if (!required.equals(served)) {
@@ -43,9 +43,7 @@ public final class HistoryGuard {
       }
     }
     Optional<String> reason = history.findRejectionReason();
-    if (reason.isPresent()
-        && DIAGNOSTIC_PATH_PREFIXES.stream()
-            .noneMatch(request.getHttpURI().getPath()::startsWith)) {
+    if (reason.isPresent() && !isDiagnostic(request)) {
       throw PitonException.unavailable(reason.get());
     }
     if (!history.getHistoryId().isNone()) {
@@ -73,7 +71,7 @@ public final class HistoryGuard {
   private boolean acceptsEpoch(Request request) {
     String epoch = request.getHeaders().get(Headers.EPOCH);
     return epoch == null
-        || (epoch.equals(configuredEpoch) && isFromNode(request))
+        || (epoch.equals(configuredEpoch) && Authenticator.isFromNode(request))
         || epoch.equals(getEpoch());
   }
 
@@ -87,7 +85,7 @@ public final class HistoryGuard {
   }
 
   void setHistoryHeader(Request request, Response response) {
-    if (isFromNode(request)) {
+    if (Authenticator.isFromNode(request)) {
       response.getHeaders().put(Headers.HISTORY, history.getHistoryId().toString());
     }
   }
@@ -96,7 +94,7 @@ public final class HistoryGuard {
     return history.getHistoryId().deriveEpoch(configuredEpoch);
   }
 
-  private static boolean isFromNode(Request request) {
-    return Authenticator.findCertificate(request) != null;
+  static boolean isDiagnostic(Request request) {
+    return DIAGNOSTIC_PATH_PREFIXES.stream().anyMatch(request.getHttpURI().getPath()::startsWith);
   }
 }

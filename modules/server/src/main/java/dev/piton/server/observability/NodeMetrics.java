@@ -54,7 +54,9 @@ public final class NodeMetrics {
         directory::getUsableSpace);
     meters.addGauge(
         "disk.size.bytes", "Size of the data directory's file system", directory::getTotalSpace);
-    addCertificateExpiry(meters, "node", config.keys().keyStore());
+    if (config.keys().optionalKeyStore() != null) {
+      addCertificateExpiry(meters, "node", config.keys().keyStore());
+    }
   }
 
   /** Decrypting a key store takes about 10 ms, so it is read again only after it has changed. */

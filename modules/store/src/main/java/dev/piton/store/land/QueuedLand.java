@@ -1,7 +1,7 @@
 package dev.piton.store.land;
 
+import dev.piton.api.Policy;
 import dev.piton.api.Tip;
-import dev.piton.api.policy.Policy;
 import dev.piton.model.Digest;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;

@@ -2,8 +2,8 @@ package dev.piton.store.policy;
 
 import dev.piton.api.Caller;
 import dev.piton.api.Deadline;
+import dev.piton.api.Policy;
 import dev.piton.api.ServiceRegistry;
-import dev.piton.api.policy.Policy;
 import dev.piton.api.policy.PolicyService;
 import dev.piton.model.Limits;
 import dev.piton.model.PitonException;

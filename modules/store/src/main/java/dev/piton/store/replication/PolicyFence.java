@@ -1,6 +1,6 @@
 package dev.piton.store.replication;
 
-import dev.piton.api.policy.Policy;
+import dev.piton.api.Policy;
 import dev.piton.api.policy.PolicyHolder;
 import dev.piton.store.entry.Outcome;
 import java.util.concurrent.CompletableFuture;

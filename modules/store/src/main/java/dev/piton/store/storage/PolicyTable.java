@@ -1,6 +1,6 @@
 package dev.piton.store.storage;
 
-import dev.piton.api.policy.Policy;
+import dev.piton.api.Policy;
 
 /** The record of the access policy. Thread-safe. */
 public final class PolicyTable {

@@ -1,9 +1,7 @@
-package dev.piton.api.policy;
+package dev.piton.api;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.piton.api.Caller;
-import dev.piton.api.TokenInfo;
 import dev.piton.model.Codec;
 import dev.piton.model.Decoder;
 import dev.piton.model.Encoder;

@@ -1,6 +1,5 @@
-package dev.piton.api.policy;
+package dev.piton.api;
 
-import dev.piton.api.Scope;
 import dev.piton.model.Codec;
 import dev.piton.model.Decoder;
 import dev.piton.model.Encoder;

@@ -1,4 +1,4 @@
-package dev.piton.api.policy;
+package dev.piton.api;
 
 import dev.piton.model.BlobId;
 import dev.piton.model.Decoder;

@@ -1,0 +1,27 @@
+package dev.piton.cli.access;
+
+import dev.piton.api.Policy;
+import dev.piton.api.ServiceMethod;
+import dev.piton.api.policy.PolicyService;
+import dev.piton.cli.framework.Invocation;
+import dev.piton.cli.framework.JsonOption;
+
+/** What the commands of this package share. */
+final class PolicyCommands {
+  private record Changed(long policyVersion) {}
+
+  private PolicyCommands() {}
+
+  static Policy readPolicy(Invocation invocation) {
+    return PolicyService.READ.call(invocation.getClient(), invocation.getCaller(), true);
+  }
+
+  /** Prints nothing unless {@code json} is enabled. */
+  static <Q> void changePolicy(
+      Invocation invocation, ServiceMethod<Q, Policy> method, Q request, JsonOption json) {
+    Policy policy = method.call(invocation.getClient(), invocation.getCaller(), request);
+    if (json.isEnabled()) {
+      invocation.getStdout().printJson(new Changed(policy.version()));
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** The commands that change the access policy. */
+package dev.piton.cli.access;

@@ -1,0 +1,86 @@
+package dev.piton.store;
+
+import static dev.piton.api.FileEdit.writeText;
+import static dev.piton.store.Lands.ADMIN;
+import static dev.piton.store.Lands.assertFailsWith;
+import static dev.piton.store.Lands.createChange;
+import static dev.piton.testing.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.piton.api.Caller;
+import dev.piton.api.DraftQuery;
+import dev.piton.api.DraftState;
+import dev.piton.api.LandRequest;
+import dev.piton.api.LandResult;
+import dev.piton.api.Policy;
+import dev.piton.api.Scope;
+import dev.piton.api.TokenInfo;
+import dev.piton.api.policy.PolicyService;
+import dev.piton.model.ErrorCode;
+import dev.piton.model.PitonException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class PolicyTest extends ClusterTestBase {
+  private final Caller writer =
+      new Caller("writer", Scope.ADMIN, "token", null, new TokenInfo("id", 1, false, null));
+
+  private <T> CompletableFuture<T> startHeldWrite(Supplier<T> write) {
+    int pendingCount = cluster.getPendingCount();
+    CompletableFuture<T> result = CompletableFuture.supplyAsync(write, Thread::startVirtualThread);
+    waitUntil(() -> cluster.getPendingCount() > pendingCount);
+    return result;
+  }
+
+  private LandResult landFile(Caller caller, String path) {
+    return store.land(
+        caller, new LandRequest.OfChange(path, createChange(GENESIS, writeText(path, "text"))));
+  }
+
+  @Test
+  void landThatWaitsForTheSequencerIsNotOrderedAfterItsRevocation() {
+    landFile(ADMIN, "first");
+    cluster.holdProposals();
+    // These fill the sequencer's pipeline.
+    List<CompletableFuture<LandResult>> earlier =
+        Stream.of("a", "b", "c").map(path -> startHeldWrite(() -> landFile(writer, path))).toList();
+    CompletableFuture<LandResult> queued =
+        CompletableFuture.supplyAsync(() -> landFile(writer, "queued"), Thread::startVirtualThread);
+    waitUntil(() -> store.getStatus().queueDepth() == 4);
+    CompletableFuture<Policy> revocation =
+        startHeldWrite(() -> PolicyService.REVOKE_TOKEN.call(store, ADMIN, "id"));
+
+    cluster.releaseProposals();
+
+    assertThat(revocation.join().version()).isEqualTo(1);
+    earlier.forEach(land -> assertThat(land.join()).isInstanceOf(LandResult.Landed.class));
+    assertThatThrownBy(queued::join).hasMessageContaining("is revoked");
+    assertThat(store.readMain().sequence()).isEqualTo(4);
+  }
+
+  @Test
+  void draftOfARequestThatBeganBeforeItsRevocationIsNotWritten() {
+    PolicyService.REVOKE_SUBJECT.call(store, ADMIN, "writer");
+
+    assertThatThrownBy(() ->
+            ScopedValue.where(Caller.CURRENT, writer)
+                .call(() -> store.createDraft(writer, createChange(GENESIS, writeText("f", "1")))))
+        .isInstanceOf(PitonException.class);
+
+    assertThat(store.getDrafts().listDrafts(DraftQuery.of(DraftState.OPEN)).drafts()).isEmpty();
+  }
+
+  @Test
+  void nextLeaderEnforcesThePolicy() {
+    Policy policy = PolicyService.REVOKE_TOKEN.call(cluster.getStore(2), ADMIN, "id");
+
+    cluster.changeLeader(1, 0);
+
+    assertThat(PolicyService.READ.call(cluster.getStore(1), ADMIN, true)).isEqualTo(policy);
+    assertFailsWith(ErrorCode.UNAUTHENTICATED, () -> landFile(writer, "f"));
+  }
+}
