@@ -28,16 +28,13 @@ def measure_hash_rate() -> int:
     return round(32 * len(block) / 1e6 / (time.process_time() - start_seconds))
 
 
-def read_machine_counters() -> dict[str, float]:
-    """See proc_stat(5), proc_pid_net(5) and the kernel's iostats.rst."""
+def read_machine_counters(interface: str) -> dict[str, float]:
+    """See proc_stat(5) and the kernel's iostats.rst."""
     user, nice, system, idle, iowait, irq, softirq, steal = map(int, Path("/proc/stat").read_text().split()[1:9])
     ticks = {"user": user + nice, "kernel": system + irq + softirq, "idle": idle, "iowait": iowait, "steal": steal}
     counters = {f"{name}_ms": count * TICK_MILLIS for name, count in ticks.items()}
-    for line in Path("/proc/net/dev").read_text().splitlines()[2:]:
-        name, _, values = line.strip().partition(":")
-        if Path("/sys/class/net", name, "device").exists():
-            counters[f"received_kb/{name}"] = int(values.split()[0]) / 1e3
-            counters[f"sent_kb/{name}"] = int(values.split()[8]) / 1e3
+    for name, file_name in (("received_kb", "rx_bytes"), ("sent_kb", "tx_bytes")):
+        counters[name] = int(Path("/sys/class/net", interface, "statistics", file_name).read_text()) / 1e3
     for device in Path("/sys/block").glob("*/device"):
         fields = (device.parent / "stat").read_text().split()
         counters[f"read_kb/{device.parent.name}"] = int(fields[2]) * SECTOR_BYTES / 1e3
@@ -58,8 +55,8 @@ def read_process_counters(name: str, process_id: int, children_name: str | None 
     return counters
 
 
-def read_counters(pid_file: Path, replay_id: int, tunnel_ids: list[int]) -> dict[str, float]:
-    counters = read_machine_counters() | read_process_counters("simulator", replay_id, "jobs")
+def read_counters(interface: str, pid_file: Path, replay_id: int, tunnel_ids: list[int]) -> dict[str, float]:
+    counters = read_machine_counters(interface) | read_process_counters("simulator", replay_id, "jobs")
     try:
         counters |= read_process_counters("node", int(pid_file.read_text()))
     except (FileNotFoundError, ValueError):
@@ -96,6 +93,7 @@ def main() -> int:
     parser.add_argument("--start", type=int, required=True, help="the replay's start, in seconds since the epoch")
     parser.add_argument("--pid-file", type=Path, required=True)
     parser.add_argument("--log", type=Path, required=True)
+    parser.add_argument("--interface", required=True)
     parser.add_argument("--tunnel-ids", type=int, nargs="*", default=[], help="processes that carry the network")
     parser.add_argument("--output", type=Path, required=True)
     parser.add_argument("command", nargs="+")
@@ -111,7 +109,7 @@ def main() -> int:
             replay.wait(max(0, due_seconds - time.time()))
             break
         except subprocess.TimeoutExpired:
-            current = read_counters(options.pid_file, replay.pid, options.tunnel_ids)
+            current = read_counters(options.interface, options.pid_file, replay.pid, options.tunnel_ids)
             if previous is not None:
                 samples.append(subtract_counters(current, previous))
             previous = current
