@@ -31,6 +31,8 @@ struct directory_entry {
   char name[];
 };
 
+bool sends_birth_times;
+
 static int check_result(long result) { return result < 0 ? -errno : (int)result; }
 
 static int64_t convert_time(struct statx_timestamp time) {
@@ -39,11 +41,13 @@ static int64_t convert_time(struct statx_timestamp time) {
 
 int read_status(int directory, const char *name, struct file_status *result) {
   struct statx status;
-  if (statx(directory, name, AT_SYMLINK_NOFOLLOW | AT_EMPTY_PATH, STATX_BASIC_STATS, &status) != 0) return -errno;
+  if (statx(directory, name, AT_SYMLINK_NOFOLLOW | AT_EMPTY_PATH, STATX_BASIC_STATS | STATX_BTIME, &status) != 0) return -errno;
+  int flags = (status.stx_attributes & ATTRIBUTE_MOUNT_ROOT ? STATUS_MOUNT_ROOT : 0) |
+              (sends_birth_times && status.stx_mask & STATX_BTIME ? STATUS_BIRTH_TIME : 0);
   *result = (struct file_status){
-      status.stx_mode, (status.stx_attributes & ATTRIBUTE_MOUNT_ROOT) != 0, status.stx_uid, status.stx_gid,
+      status.stx_mode, (uint16_t)flags, status.stx_uid, status.stx_gid,
       status.stx_dev_major, status.stx_dev_minor, status.stx_ino, status.stx_size,
-      convert_time(status.stx_mtime), convert_time(status.stx_ctime),
+      convert_time(status.stx_mtime), convert_time(status.stx_ctime), convert_time(status.stx_btime),
   };
   return 0;
 }
@@ -51,7 +55,7 @@ int read_status(int directory, const char *name, struct file_status *result) {
 static int append_status(int directory, const char *name, struct buffer *reply) {
   struct file_status status;
   int result = read_status(directory, name, &status);
-  if (result == 0) append_bytes(reply, &status, sizeof status);
+  if (result == 0) append_bytes(reply, &status, sizeof status - (status.flags & STATUS_BIRTH_TIME ? 0 : sizeof status.created_nanos));
   return result;
 }
 
@@ -79,7 +83,7 @@ int remove_tree(int directory, const char *name, bool removes_files) {
   if (errno != (removes_files ? EISDIR : ENOTEMPTY)) return errno == ENOENT && removes_files ? 0 : -errno;
   struct file_status status;
   int result = read_status(directory, name, &status);
-  if (result < 0 || status.is_mount_root) return result < 0 ? result : -EBUSY;
+  if (result < 0 || status.flags & STATUS_MOUNT_ROOT) return result < 0 ? result : -EBUSY;
   bool lacks_access = removes_files && S_ISDIR(status.mode) && (status.mode & S_IRWXU) != S_IRWXU;
   mode_t mode = (status.mode & 07777) | S_IRWXU;
   /* The C library needs /proc for this, so a directory that can be opened also gets fchmod. */

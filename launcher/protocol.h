@@ -74,12 +74,17 @@ struct operation {
   char *data;
 };
 
+/* The value of a CONFIRM. Until it arrives, a status is sent without created_nanos, as a host of 0.6.0 expects. */
+enum { CONFIRM_WITH_BIRTH_TIMES = 1 };
+
+enum { STATUS_MOUNT_ROOT = 1, STATUS_BIRTH_TIME = 2 };
+
 struct file_status {
   uint16_t mode;
-  uint16_t is_mount_root;
+  uint16_t flags;
   uint32_t owner_id, group_id, device_major, device_minor;
   uint64_t inode, size;
-  int64_t modified_nanos, changed_nanos;
+  int64_t modified_nanos, changed_nanos, created_nanos;
 } __attribute__((packed));
 
 struct buffer {
@@ -118,6 +123,7 @@ bool has_timed_out(void);
 void close_exchange(void);
 
 /* files.c: system calls on one name in one directory. Each returns a negated errno on failure. */
+extern bool sends_birth_times;
 int run_file_operation(int directory, const char *name, int other, const struct operation *operation,
                        struct buffer *reply);
 int remove_tree(int directory, const char *name, bool removes_files);

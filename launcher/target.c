@@ -193,6 +193,7 @@ static int perform_operation(const struct operation *operation, struct buffer *r
   if (header.code == RESUME) is_failed = false;
   if (header.code == CLOSE) return close_handle(header.handle);
   if (is_failed) return -ECANCELED;
+  if (header.code == CONFIRM && header.value == CONFIRM_WITH_BIRTH_TIMES) sends_birth_times = true;
   if (header.code == RESUME || header.code == CONFIRM) return 0;
   if (header.code == CREATE_PARENT) return create_parent();
   if (header.code == SET_CLEANUP) return set_cleanup(operation);
@@ -233,5 +234,5 @@ void run_operation(const struct operation *operation) {
 void release_target(void) {
   run_cleanup();
   while (handle_count > PARENT_HANDLE + 1) close_handle((uint16_t)--handle_count);
-  is_failed = false;
+  is_failed = sends_birth_times = false;
 }

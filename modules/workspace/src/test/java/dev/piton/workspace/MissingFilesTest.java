@@ -254,6 +254,7 @@ class MissingFilesTest extends WorkspaceFixture {
       writeFile("other", "1");
       land(createCommit("first"));
     }
+    waitForLaterTime();
     deleteFile(deletedPath);
 
     land(createCommit("m"));

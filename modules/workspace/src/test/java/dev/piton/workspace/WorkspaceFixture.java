@@ -1,5 +1,7 @@
 package dev.piton.workspace;
 
+import java.util.concurrent.locks.LockSupport;
+import java.time.Instant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -194,6 +196,21 @@ abstract class WorkspaceFixture {
       Files.deleteIfExists(probe);
     } while (Files.getLastModifiedTime(Files.createFile(probe)).compareTo(changeTime) <= 0);
     Files.delete(probe);
+  }
+
+  /** Returns once a new file is younger than every existing one by more than a rename can take. */
+  void waitForLaterTime() throws IOException {
+    Path probe = parent.resolve("clock");
+    Instant deadline = Instant.now().plusMillis(60);
+    while (Files.getLastModifiedTime(Files.createFile(probe)).toInstant().isBefore(deadline)) {
+      Files.delete(probe);
+      LockSupport.parkNanos(5_000_000);
+    }
+    Files.delete(probe);
+  }
+
+  void runShell(String script) throws Exception {
+    runProgram(List.of("sh", "-ec", script));
   }
 
   List<String> readAllContents() throws IOException {

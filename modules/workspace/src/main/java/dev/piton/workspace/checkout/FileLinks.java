@@ -1,5 +1,6 @@
 package dev.piton.workspace.checkout;
 
+import dev.piton.workspace.state.StatusUpdates;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.model.FileMode;
@@ -90,7 +91,7 @@ final class FileLinks {
                           ? entry.withStatus(status, Long.MAX_VALUE)
                           : entry);
                 });
-            index.copyEntries(List.of(), writer);
+            index.copyEntries(new StatusUpdates(), writer);
           });
     }
   }

@@ -1,5 +1,7 @@
 package dev.piton.workspace.checkout;
 
+import dev.piton.workspace.files.SystemCallException;
+import dev.piton.workspace.state.Inode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -38,7 +40,7 @@ public final class StagingSink implements FileSink, AutoCloseable {
   private final long generation = WorkspaceState.createGeneration();
   private FilePipeline pipeline;
   private StagedIndex index;
-  private boolean isIndexComplete;
+  private @Nullable Runnable indexDerivation;
   private @Nullable IndexEntry current;
   private Consumer<@Nullable FileStatus> statusListener = _ -> {};
   private long offset;
@@ -61,12 +63,34 @@ public final class StagingSink implements FileSink, AutoCloseable {
   }
 
   /**
-   * Sets the index to {@code source} with {@code differences} applied; later files do not alter it.
+   * Makes the index that of {@code source} with {@code differences} applied, whichever files follow.
+   * Each new entry has the inode of its staged file, or else of that in {@code workspaceRoot}.
    */
-  public void deriveIndex(IndexReader source, List<TreeDiff.Difference> differences) {
-    source.copyEntries(differences, index.getWriter());
-    index.finishIndex();
-    isIndexComplete = true;
+  public void deriveIndex(
+      IndexReader source, List<TreeDiff.Difference> differences, Directory workspaceRoot) {
+    indexDerivation =
+        () -> {
+          try (DirectoryCursor staged = new DirectoryCursor(root);
+              DirectoryCursor present = new DirectoryCursor(workspaceRoot)) {
+            source.copyEntries(
+                differences,
+                path -> {
+                  Inode inode = findInode(staged, path);
+                  return inode != null ? inode : findInode(present, path);
+                },
+                index.getWriter());
+          }
+        };
+  }
+
+  private static @Nullable Inode findInode(DirectoryCursor cursor, RepositoryPath path) {
+    try {
+      Directory parent = cursor.findParent(path);
+      FileStatus status = parent == null ? null : parent.findStatus(path.getName());
+      return status == null || status.isDirectory() ? null : Inode.of(status);
+    } catch (SystemCallException _) {
+      return null; // The next scan that can read the directory records it.
+    }
   }
 
   /**
@@ -82,7 +106,7 @@ public final class StagingSink implements FileSink, AutoCloseable {
   public void beginFile(RepositoryPath path, TreeValue value) {
     current = new IndexEntry(path, FileVersion.of(value));
     offset = 0;
-    statusListener = isIndexComplete ? _ -> {} : index.addEntry(current);
+    statusListener = indexDerivation != null ? _ -> {} : index.addEntry(current);
     if (value instanceof TreeValue.Submodule) {
       pipeline.writePiece(FilePipeline.Piece.ofSubmodule(path), _ -> {});
       statusListener.accept(null);
@@ -158,10 +182,11 @@ public final class StagingSink implements FileSink, AutoCloseable {
 
   /** Completes the index, and writes {@code state}, which has this sink's generation. */
   public void writeState(WorkspaceState state) {
-    if (!isIndexComplete) {
-      pipeline.flush();
-      index.finishIndex();
+    pipeline.flush();
+    if (indexDerivation != null) {
+      indexDerivation.run();
     }
+    index.finishIndex();
     writeFile(Layout.STATE, state.encode());
   }
 

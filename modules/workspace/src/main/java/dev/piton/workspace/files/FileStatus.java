@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The result of {@code statx}, whose layout is the same on every architecture.
  *
- * @param createdNanos the birth time; 0 in a job's status, or if the file system stores none
+ * @param createdNanos the birth time; 0 if the file system stores none, or a launcher of 0.6.0 sent it
  */
 public record FileStatus(
     int mode,
@@ -30,6 +30,8 @@ public record FileStatus(
   static final int BASIC_FIELDS = 0x7ff | BIRTH_TIME_FIELD;
   private static final long ATTRIBUTE_MOUNT_ROOT = 0x2000;
   private static final int TYPE_MASK = 0170000;
+  private static final int JOB_FLAG_MOUNT_ROOT = 1;
+  private static final int JOB_FLAG_BIRTH_TIME = 2;
 
   static FileStatus readFrom(MemorySegment struct) {
     return new FileStatus(
@@ -48,7 +50,7 @@ public record FileStatus(
   /** Reads the form in which a job's process sends a status. */
   static FileStatus readFrom(ByteBuffer data) {
     int mode = data.getShort() & 0xffff;
-    boolean isMountRoot = data.getShort() != 0;
+    int flags = data.getShort();
     return new FileStatus(
         mode,
         data.getInt(),
@@ -58,8 +60,8 @@ public record FileStatus(
         data.getLong(),
         data.getLong(),
         data.getLong(),
-        0,
-        isMountRoot);
+        (flags & JOB_FLAG_BIRTH_TIME) == 0 ? 0 : data.getLong(),
+        (flags & JOB_FLAG_MOUNT_ROOT) != 0);
   }
 
   private static long readTime(MemorySegment struct, long offset) {

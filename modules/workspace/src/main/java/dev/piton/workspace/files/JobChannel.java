@@ -48,6 +48,10 @@ public final class JobChannel {
   private static final int FLAG_REPLY = 1;
   private static final int FLAG_IGNORE_FAILURE = 2;
   private static final int FLAG_BATCH = 4;
+
+  /** Asks for a birth time in each later status. A launcher of 0.6.0 ignores it. */
+  private static final int CONFIRM_WITH_BIRTH_TIMES = 1;
+
   private static final int HEADER_BYTES = 16;
   private static final int REPLY_HEADER_BYTES = 8;
   private static final int DEFERRED_FAILURE = Integer.MIN_VALUE;
@@ -121,6 +125,8 @@ public final class JobChannel {
     RemoteDirectory parent = RemoteDirectory.ofParent(this, path, effectiveUserId);
     describers.set(PARENT_HANDLE, parent::describeChild);
     RequestContext.getCurrent().setHeartbeatSender(this::trySendHeartbeat);
+    sendDeferred(
+        new Request(JobOperation.CONFIRM, 0, "", 0, CONFIRM_WITH_BIRTH_TIMES, NO_DATA));
     if (!exists) {
       sendDeferred(new Request(JobOperation.CREATE_PARENT, PARENT_HANDLE, ""));
     }

@@ -1,5 +1,6 @@
 package dev.piton.workspace.scan;
 
+import dev.piton.workspace.state.Inode;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.workspace.files.Directory;
@@ -36,6 +37,9 @@ final class ContentVerifier implements AutoCloseable {
 
   /** {@code entry} is at {@code position} in the index, and is a file in {@code directory}. */
   void verifyFile(int position, IndexEntry entry, Directory directory, FileStatus status) {
+    if (!Inode.of(status).equals(entry.inode())) {
+      fingerprints.addFingerprint(position, entry.fingerprint(), status);
+    }
     if (IndexEntry.computeFingerprint(status) == entry.fingerprint()) {
       return;
     }
@@ -71,7 +75,7 @@ final class ContentVerifier implements AutoCloseable {
     } else if (status.changedNanos() < candidate.clockNanos()) {
       // The clock was read before the content. A write after that has a change time at or past the
       // clock, so it changes the fingerprint of any file whose change time is before the clock.
-      fingerprints.addFingerprint(candidate.position(), IndexEntry.computeFingerprint(status));
+      fingerprints.addFingerprint(candidate.position(), IndexEntry.computeFingerprint(status), status);
     }
   }
 

@@ -4,7 +4,7 @@ import dev.piton.model.PathSelection;
 import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.files.FileStatus;
 import dev.piton.workspace.state.ExposedEntry;
-import dev.piton.workspace.state.ExposedEntry.Inode;
+import dev.piton.workspace.state.Inode;
 import dev.piton.workspace.state.LockedWorkspace;
 import dev.piton.workspace.state.PathMarks;
 import java.util.ArrayList;

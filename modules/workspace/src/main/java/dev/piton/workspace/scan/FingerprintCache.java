@@ -1,5 +1,8 @@
 package dev.piton.workspace.scan;
 
+import dev.piton.workspace.files.FileStatus;
+import dev.piton.workspace.state.Inode;
+import dev.piton.workspace.state.StatusUpdates;
 import dev.piton.workspace.files.SystemCallException;
 import dev.piton.workspace.state.IndexReader;
 import dev.piton.workspace.state.LockedWorkspace;
@@ -8,25 +11,21 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Collects the fingerprints of files that a scan verified, and stores them in the index so that the
+ * Collects the fingerprints and inodes that a scan found, and stores them in the index so that the
  * next scan reads no content. Only {@link #addFingerprint} is thread-safe.
  */
 final class FingerprintCache {
   private final LockedWorkspace workspace;
   private @Nullable Long clockNanos;
 
-  /** By position in the index. */
-  private long[] fingerprints = new long[0];
+  private final StatusUpdates updates = new StatusUpdates();
 
   FingerprintCache(LockedWorkspace workspace) {
     this.workspace = workspace;
   }
 
-  synchronized void addFingerprint(int position, long fingerprint) {
-    if (position >= fingerprints.length) {
-      fingerprints = Arrays.copyOf(fingerprints, position + position / 2 + 1);
-    }
-    fingerprints[position] = fingerprint;
+  void addFingerprint(int position, long fingerprint, FileStatus status) {
+    updates.addUpdate(position, fingerprint, Inode.of(status));
   }
 
   /** Returns the file system's time at the first call. */
@@ -43,11 +42,11 @@ final class FingerprintCache {
   }
 
   void storeFingerprints(WorkspaceState state) {
-    if (fingerprints.length == 0) {
+    if (updates.isEmpty()) {
       return;
     }
     try (IndexReader reader = workspace.reopenIndex(state)) {
-      workspace.replaceIndex(state, writer -> reader.copyEntries(fingerprints, writer));
+      workspace.replaceIndex(state, writer -> reader.copyEntries(updates, writer));
     } catch (SystemCallException _) {
       // The old index stays valid; the next scan reads the files again.
     }

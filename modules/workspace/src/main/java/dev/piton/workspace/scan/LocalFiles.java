@@ -50,10 +50,10 @@ public final class LocalFiles implements AutoCloseable {
     return cursor.getPath();
   }
 
-  /** Returns the device of {@link #findDeepestDirectory}. */
-  long getParentDevice(RepositoryPath path) {
+  /** Returns the status of {@link #findDeepestDirectory}. */
+  FileStatus getParentStatus(RepositoryPath path) {
     cursor.findParent(path);
-    return cursor.getDirectory().getStatus().device();
+    return cursor.getDirectory().getStatus();
   }
 
   /** Returns whether the file of {@code entry} is on disk, and unchanged. */

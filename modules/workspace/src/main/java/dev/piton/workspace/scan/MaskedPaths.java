@@ -148,7 +148,7 @@ public final class MaskedPaths {
     return status != null
             && (status.getFileMode() == null
                 || status.isMountRoot()
-                || (status.isDirectory() && status.device() != files.getParentDevice(path)))
+                || (status.isDirectory() && status.device() != files.getParentStatus(path).device()))
         ? Optional.of(new Mask(path, status.getFileMode() == null))
         : Optional.empty();
   }

@@ -1,5 +1,7 @@
 package dev.piton.workspace.scan;
 
+import static java.util.Objects.requireNonNullElse;
+import dev.piton.workspace.state.Inode;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Blobs;
@@ -37,8 +39,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Applies the rule that a commit deletes only what the user deleted: a missing file is not known to
- * be deleted while the commit leaves out a file that may be it. That is one with its content, half
- * of its content or its name, except an ignored file whose times show that it is a build's copy.
+ * be deleted while the commit leaves out a file that may be it. That is one with its inode, its
+ * content, half of its content or its name, except an ignored file that is a build's output.
  * The result only stops a commit, and never adds a file to it. Not thread-safe.
  */
 public final class MissingFiles implements AutoCloseable {
@@ -50,16 +52,6 @@ public final class MissingFiles implements AutoCloseable {
   /** Bounds the downloads and the memory in the same way. */
   private static final long MAX_FETCHED_BYTES = 64 << 20;
 
-  /**
-   * @param removedDirectory the outermost missing directory above {@code path}
-   * @param isRenamed whether the commit has a similar new file, which only an equal one overrules
-   */
-  private record Missing(
-      RepositoryPath path,
-      FileVersion version,
-      @Nullable RepositoryPath removedDirectory,
-      boolean isRenamed) {}
-
   private record DirectoryMove(RepositoryPath from, RepositoryPath to) {
     static DirectoryMove of(RepositoryPath oldPath, RepositoryPath newPath) {
       return new DirectoryMove(oldPath.getParent(), newPath.getParent());
@@ -70,23 +62,15 @@ public final class MissingFiles implements AutoCloseable {
   private final WorkspaceState state;
   private final Supplier<Repository> repository;
   private final LocalFiles files;
-  private final CopiedDirectories copiedDirectories;
-
-  private final FileStatus stateStatus;
-  private @Nullable Boolean isOnOverlay;
-
-  /** Every file of the base was on disk at this time. */
-  private final long baseNanos;
-
-  private final Map<RepositoryPath, Missing> missingFiles = new TreeMap<>();
-  private final Map<String, List<Missing>> missingByName = new HashMap<>();
-  private final NavigableMap<Long, List<Missing>> missingBySize = new TreeMap<>();
-  private final Map<Long, RepositoryPath> missingByMountInode = new HashMap<>();
+  private final NavigableMap<RepositoryPath, MissingFile> missingFiles = new TreeMap<>();
+  private final Map<String, List<MissingFile>> missingByName = new HashMap<>();
+  private final NavigableMap<Long, List<MissingFile>> missingBySize = new TreeMap<>();
+  private final Map<Long, List<MissingFile>> missingByInode = new HashMap<>();
   private final Set<DirectoryMove> directoryMoves = new HashSet<>();
   private final Map<BlobId, ContentFingerprint> baseContents = new HashMap<>();
   private final NavigableMap<RepositoryPath, RepositoryPath> targets = new TreeMap<>();
-  private @Nullable Map<RepositoryPath, Long> fingerprints;
   private int comparisonCount;
+  private int weakComparisonCount;
   private long fetchedBytes;
 
   public MissingFiles(
@@ -95,9 +79,6 @@ public final class MissingFiles implements AutoCloseable {
     this.state = state;
     this.repository = repository;
     this.files = new LocalFiles(workspace.getRoot());
-    this.copiedDirectories = new CopiedDirectories(workspace.getRoot());
-    this.stateStatus = workspace.getMetadata().getChildStatus(Layout.STATE);
-    this.baseNanos = stateStatus.changedNanos();
   }
 
   /**
@@ -125,7 +106,7 @@ public final class MissingFiles implements AutoCloseable {
     selected.forEach(change -> selectedPaths.add(change.path()));
     readRecordedMoves(workspace)
         .forEach((from, to) -> {
-          Missing missing = missingFiles.get(from);
+          MissingFile missing = missingFiles.get(from);
           if (missing != null
               && !missing.isRenamed()
               && files.hasPath(to)
@@ -134,8 +115,14 @@ public final class MissingFiles implements AutoCloseable {
           }
         });
     if (!missingFiles.isEmpty()) {
+      RecordedInodes inodes = new RecordedInodes(workspace);
+      BuildOutputs outputs = new BuildOutputs(workspace.getRoot(), scan.skippedPaths(), missingFiles.values());
       entries.forEach((reason, paths) ->
-          SkippedFile.visitFiles(workspace.getRoot(), paths, reason, this::matchFile));
+          SkippedFile.visitFiles(
+              workspace.getRoot(),
+              paths,
+              reason,
+              file -> new Candidate(file, inodes, outputs).matchMissingFiles()));
     }
     return targets;
   }
@@ -174,7 +161,8 @@ public final class MissingFiles implements AutoCloseable {
 
   private void collectMissingFiles(
       List<LocalChange> changes, Map<RepositoryPath, LocalChange> renameSources) {
-    List<LocalChange> deletions = changes.stream().filter(file -> file.mode() == null).toList();
+    List<LocalChange> deletions = new ArrayList<>(changes);
+    deletions.removeIf(change -> change.mode() != null);
     Set<Long> sizes = new HashSet<>();
     deletions.forEach(deletion -> sizes.add(requireNonNull(deletion.base()).sizeBytes()));
     Set<BlobId> addedBlobs = new HashSet<>();
@@ -186,185 +174,195 @@ public final class MissingFiles implements AutoCloseable {
     Set<LocalChange> renamed = new HashSet<>(renameSources.values());
     renameSources.forEach(
         (target, source) -> directoryMoves.add(DirectoryMove.of(source.path(), target)));
+    deletions.removeIf(deletion -> addedBlobs.contains(requireNonNull(deletion.base()).blob()));
+    if (deletions.isEmpty()) {
+      return;
+    }
     boolean isMount = workspace.isMount();
-    for (LocalChange deletion : deletions) {
-      FileVersion version = requireNonNull(deletion.base());
-      if (!addedBlobs.contains(version.blob())) {
+    try (IndexReader index = workspace.openIndex(state, repository)) {
+      for (LocalChange deletion : deletions) {
         RepositoryPath path = deletion.path();
-        Missing missing =
-            new Missing(path, version, findRemovedDirectory(path), renamed.contains(deletion));
-        missingFiles.put(path, missing);
-        missingByName.computeIfAbsent(path.getName(), _ -> new ArrayList<>()).add(missing);
-        missingBySize.computeIfAbsent(version.sizeBytes(), _ -> new ArrayList<>()).add(missing);
-        if (isMount && !missing.isRenamed()) {
-          missingByMountInode.put(
-              MountStamp.computeInode(PathHash.of(path), version.blob().digest()), path);
+        FileVersion version = requireNonNull(deletion.base());
+        IndexEntry entry = requireNonNullElse(index.findEntry(path), new IndexEntry(path, version));
+        if (isMount && entry.inode().equals(Inode.UNKNOWN)) {
+          long number = MountStamp.computeInode(PathHash.of(path), version.blob().digest());
+          entry = new IndexEntry(path, version, entry.fingerprint(), new Inode(number, 0));
         }
+        addMissingFile(entry, renamed.contains(deletion));
       }
     }
   }
 
-  private @Nullable RepositoryPath findRemovedDirectory(RepositoryPath path) {
+  private void addMissingFile(IndexEntry entry, boolean isRenamed) {
+    RepositoryPath path = entry.path();
     RepositoryPath existing = files.findDeepestDirectory(path);
-    return existing.equals(path.getParent())
-        ? null
-        : existing.resolve(path.getComponentBelow(existing));
-  }
-
-  private void matchFile(SkippedFile skipped) {
-    if (targets.size() == missingFiles.size()) {
-      return;
-    }
-    if (skipped.status().isDirectory()) {
-      matchUnreadableDirectory(skipped);
-      return;
-    }
-    if (skipped.status().getFileMode() == FileMode.SYMLINK
-        && skipped.path().equals(skipped.entry())) {
-      // The files may be behind a link that has replaced their directory.
-      missingFiles.values().stream()
-          .filter(missing -> skipped.path().equals(missing.removedDirectory()))
-          .forEach(missing -> targets.putIfAbsent(missing.path(), skipped.path()));
-    }
-    // A rename in a mount resets the birth time, but keeps the inode number.
-    RepositoryPath source =
-        missingByMountInode.get(MountStamp.removeLayerBits(skipped.status().inode()));
-    if (source != null) {
-      targets.putIfAbsent(source, skipped.path());
-    }
-    Candidate candidate = new Candidate(skipped);
-    candidate.matchAny(missingByName.getOrDefault(skipped.path().getName(), List.of()));
-    long sizeBytes = skipped.status().sizeBytes();
-    if (sizeBytes > 0
-        && (skipped.reason() != Reason.IGNORED
-            || !skipped.isCreatedAfter(baseNanos)
-            || mayBeCopiedByMove(skipped))) {
-      // The content of an unchanged file is exactly the base's, if it is a tracked file.
-      boolean isUnchanged =
-          skipped.reason() == Reason.IGNORED && skipped.isUnchangedSince(baseNanos);
-      missingBySize
-          .subMap(
-              isUnchanged ? sizeBytes : sizeBytes / 2,
-              true,
-              isUnchanged ? sizeBytes : 2 * sizeBytes,
-              true)
-          .values()
-          .forEach(candidate::matchAny);
-    }
-  }
-
-  /**
-   * Returns whether a move may have given {@code file} its new inode: on overlayfs, across file
-   * systems, or in a workspace that was itself copied. Each of those keeps the modification time.
-   */
-  private boolean mayBeCopiedByMove(SkippedFile file) {
-    return file.hasPreservedTimes()
-        && (file.status().device() != stateStatus.device()
-            || stateStatus.modifiedNanos() < stateStatus.createdNanos()
-            || isOnOverlay());
-  }
-
-  private boolean isOnOverlay() {
-    if (isOnOverlay == null) {
-      try {
-        Path root = Path.of(workspace.getRoot().describeChild(""));
-        isOnOverlay = Files.getFileStore(root).type().contains("overlay");
-      } catch (IOException _) {
-        isOnOverlay = true; // Without /proc, the answer that cannot lose a file.
-      }
-    }
-    return isOnOverlay;
-  }
-
-  /**
-   * Another user's directory that was created after the base is a build's, such as a container's.
-   */
-  private void matchUnreadableDirectory(SkippedFile directory) {
-    boolean isOwned = directory.status().ownerId() == workspace.getRoot().getEffectiveUserId();
-    if (isOwned || SkippedFile.isReused(directory.status(), baseNanos)) {
-      missingFiles.values().stream()
-          .filter(missing -> isOwned ? !missing.isRenamed() : missing.removedDirectory() != null)
-          .forEach(missing -> targets.putIfAbsent(missing.path(), directory.path()));
+    MissingFile missing =
+        new MissingFile(
+            entry,
+            existing.equals(path.getParent())
+                ? null
+                : existing.resolve(path.getComponentBelow(existing)),
+            files.getParentStatus(path).changedNanos(),
+            isRenamed);
+    missingFiles.put(path, missing);
+    missingByName.computeIfAbsent(path.getName(), _ -> new ArrayList<>()).add(missing);
+    missingBySize.computeIfAbsent(entry.version().sizeBytes(), _ -> new ArrayList<>()).add(missing);
+    if (!entry.inode().equals(Inode.UNKNOWN)) {
+      missingByInode
+          .computeIfAbsent(RecordedInodes.getKey(entry.inode().number()), _ -> new ArrayList<>())
+          .add(missing);
     }
   }
 
   /** A skipped file, whose content is read at most once for each kind of comparison. */
   private final class Candidate {
     private final SkippedFile file;
+    private final RecordedInodes inodes;
+    private final BuildOutputs outputs;
+    private final long baseNanos;
+    private final boolean isIgnored;
+    private List<MissingFile> sameInodes = List.of();
     private @Nullable BlobId blob;
     private @Nullable ContentFingerprint content;
 
-    Candidate(SkippedFile file) {
+    Candidate(SkippedFile file, RecordedInodes inodes, BuildOutputs outputs) {
       this.file = file;
+      this.inodes = inodes;
+      this.outputs = outputs;
+      this.baseNanos = inodes.getBaseNanos();
+      this.isIgnored = file.reason() == Reason.IGNORED;
     }
 
-    void matchAny(List<Missing> sources) {
-      for (Missing missing : sources) {
-        if (!targets.containsKey(missing.path()) && mayBe(missing)) {
-          targets.put(missing.path(), file.path());
-          directoryMoves.add(DirectoryMove.of(missing.path(), file.path()));
+    void matchMissingFiles() {
+      FileStatus status = file.status();
+      if (status.isDirectory()) {
+        matchUnreadableDirectory();
+        return;
+      }
+      if (status.getFileMode() == FileMode.SYMLINK && file.path().equals(file.entry())) {
+        // The files may be behind a link that has replaced their directory.
+        missingFiles.values().stream()
+            .filter(missing -> file.path().equals(missing.removedDirectory()))
+            .forEach(missing -> targets.putIfAbsent(missing.path(), file.path()));
+      }
+      sameInodes =
+          missingByInode.getOrDefault(RecordedInodes.getKey(status.inode()), List.of()).stream()
+              .filter(missing -> inodes.isSameInode(file, missing))
+              .toList();
+      for (MissingFile missing : sameInodes) {
+        if (!(isIgnored && outputs.isHardLink(file, missing))
+            && (!missing.isRenamed() || isEqual(missing))) {
+          addMove(missing);
+        }
+      }
+      if (targets.size() == missingFiles.size()) {
+        return;
+      }
+      matchAny(missingByName.getOrDefault(file.path().getName(), List.of()));
+      long sizeBytes = status.sizeBytes();
+      if (sizeBytes > 0) {
+        // The content of an unchanged file is exactly the base's, if it is a tracked file.
+        boolean isUnchanged = isIgnored && file.isUnchangedSince(baseNanos);
+        missingBySize
+            .subMap(
+                isUnchanged ? sizeBytes : sizeBytes / 2,
+                true,
+                isUnchanged ? sizeBytes : 2 * sizeBytes,
+                true)
+            .values()
+            .forEach(this::matchAny);
+      }
+    }
+
+    /** Another user's directory that was created after the base is a build's, such as a container's. */
+    private void matchUnreadableDirectory() {
+      boolean isOwned = file.status().ownerId() == workspace.getRoot().getEffectiveUserId();
+      if (isOwned || SkippedFile.isReused(file.status(), baseNanos)) {
+        missingFiles.values().stream()
+            .filter(missing -> isOwned ? !missing.isRenamed() : missing.removedDirectory() != null)
+            .forEach(missing -> targets.putIfAbsent(missing.path(), file.path()));
+      }
+    }
+
+    private void matchAny(List<MissingFile> sources) {
+      for (MissingFile missing : sources) {
+        if (!targets.containsKey(missing.path())
+            && !sameInodes.contains(missing)
+            && mayBe(missing)) {
+          addMove(missing);
         }
       }
     }
 
-    private boolean mayBe(Missing missing) {
-      boolean hasSameName = missing.path().getName().equals(file.path().getName());
-      boolean isCopy =
-          file.reason() == Reason.IGNORED
-              && (isOtherInode(missing)
-                  || (hasSameName && copiedDirectories.isCopyOf(file, missing.path())));
-      if (missing.isRenamed()) {
-        return !isCopy && isEqual(missing);
+    private void addMove(MissingFile missing) {
+      targets.put(missing.path(), file.path());
+      directoryMoves.add(DirectoryMove.of(missing.path(), file.path()));
+    }
+
+    /** Decides for a file that lacks the recorded inode, which an editor or a copy replaces. */
+    private boolean mayBe(MissingFile missing) {
+      boolean hasSameName = missing.hasNameOf(file);
+      if (hasSameName
+          && !missing.isRenamed()
+          && (file.reason() == Reason.EXCLUDED
+              || directoryMoves.contains(DirectoryMove.of(missing.path(), file.path())))) {
+        return true;
       }
-      if (hasSameName && showsMove(missing, isCopy)) {
+      if (isIgnored && inodes.hasCoexisted(file, missing)) {
+        return replacesDirectory(missing);
+      }
+      boolean isCopy =
+          isIgnored
+              && (inodes.isCreatedInPlace(file, missing)
+                  || outputs.isPreservingCopy(file, missing));
+      boolean isSuspect =
+          !isCopy
+              || (!missing.isRenamed()
+                  && (hasSameName || file.isCreatedAfter(baseNanos))
+                  && (isInMovedDirectory(missing) || outputs.mayBeEditorsCopy(file, missing)));
+      if (!isSuspect || (isIgnored && outputs.isBuiltWithSibling(file, missing))) {
+        return replacesDirectory(missing);
+      }
+      if (missing.isRenamed()) {
+        return isEqual(missing);
+      }
+      if (isInMovedDirectory(missing) || (hasSameName && !isCopy && isChangedSinceBase())) {
         return true;
       }
       if (isCopy) {
-        // An editor replaces the inode of a moved file too.
-        return hasSameName && (isEqual(missing) ? replacesDirectory(missing) : isSimilar(missing));
+        return isEqual(missing) ? replacesDirectory(missing) : isSimilar(missing, hasSameName);
       }
-      return isEqual(missing) || isSimilar(missing);
+      return isEqual(missing) || isSimilar(missing, true);
     }
 
-    private boolean isOtherInode(Missing missing) {
-      if (mayBeCopiedByMove(file)) {
-        return false;
-      }
-      if (!file.isUnchangedSince(baseNanos)) {
-        return file.isCreatedAfter(baseNanos);
-      }
-      long fingerprint = readFingerprints().getOrDefault(missing.path(), 0L);
-      return fingerprint == IndexEntry.NO_FINGERPRINT
-          ? missing.removedDirectory() == null
-          : !file.hasFingerprint(fingerprint);
+    private boolean isChangedSinceBase() {
+      return SkippedFile.isReused(file.status(), baseNanos)
+          || (!file.hasPreservedTimes() && file.status().changedNanos() >= baseNanos);
     }
 
-    /** Decides for a file with the same name, whatever its content. */
-    private boolean showsMove(Missing missing, boolean isCopy) {
-      return file.reason() == Reason.EXCLUDED
-          || directoryMoves.contains(DirectoryMove.of(missing.path(), file.path()))
-          || (!isCopy && SkippedFile.isReused(file.status(), baseNanos))
-          || (!isCopy && !file.hasPreservedTimes() && file.status().changedNanos() >= baseNanos)
-          || (missing.removedDirectory() != null
-              && !file.path().equals(file.entry())
-              && SkippedFile.isReused(file.parentStatus(), baseNanos));
+    /** Returns whether the file has the name, in a directory that may be the removed one. */
+    private boolean isInMovedDirectory(MissingFile missing) {
+      return missing.hasNameOf(file)
+          && missing.removedDirectory() != null
+          && !file.path().equals(file.entry())
+          && SkippedFile.isReused(file.parentStatus(), baseNanos);
     }
 
-    /**
-     * Returns whether the skipped entry has the layout of the removed directory, as after a copy.
-     */
-    private boolean replacesDirectory(Missing missing) {
+    /** Returns whether the skipped entry is a copy of the removed directory, with the same layout. */
+    private boolean replacesDirectory(MissingFile missing) {
       RepositoryPath directory = missing.removedDirectory();
       return directory != null
+          && !missing.isRenamed()
           && missing
               .path()
               .toString()
               .substring(directory.toString().length())
-              .equals(file.path().toString().substring(file.entry().toString().length()));
+              .equals(file.path().toString().substring(file.entry().toString().length()))
+          && isEqual(missing);
     }
 
     /** Empty files are all alike. An unreadable file counts as equal. */
-    private boolean isEqual(Missing missing) {
+    private boolean isEqual(MissingFile missing) {
       FileStatus status = file.status();
       if (status.sizeBytes() == 0 || status.sizeBytes() != missing.version().sizeBytes()) {
         return false;
@@ -377,17 +375,20 @@ public final class MissingFiles implements AutoCloseable {
       return blob.equals(missing.version().blob());
     }
 
-    private boolean isSimilar(Missing missing) {
+    /** Returns {@code fallback} for a pair of comparable size that cannot be compared. */
+    private boolean isSimilar(MissingFile missing, boolean fallback) {
       FileVersion version = missing.version();
       long smallerBytes = Math.min(version.sizeBytes(), file.status().sizeBytes());
       long largerBytes = Math.max(version.sizeBytes(), file.status().sizeBytes());
       if (smallerBytes == 0 || largerBytes > 2 * smallerBytes) {
         return false;
       }
+      // The pairs with the weaker evidence have a budget of their own.
+      int count = fallback ? ++comparisonCount : ++weakComparisonCount;
       if (largerBytes > Limits.MAX_BLAME_BYTES
-          || ++comparisonCount > MAX_COMPARISON_COUNT
-          || fetchedBytes > MAX_FETCHED_BYTES) {
-        return true;
+          || count > MAX_COMPARISON_COUNT
+          || fetchedBytes > (fallback ? MAX_FETCHED_BYTES : MAX_FETCHED_BYTES / 2)) {
+        return fallback;
       }
       try {
         content =
@@ -395,7 +396,7 @@ public final class MissingFiles implements AutoCloseable {
                 ? content
                 : new ContentFingerprint(files.readContent(file.toAddition()));
       } catch (SystemCallException _) {
-        return true;
+        return fallback;
       }
       return content.measureSimilarity(fetchContent(version)) >= MIN_SIMILARITY;
     }
@@ -409,20 +410,6 @@ public final class MissingFiles implements AutoCloseable {
           Repository server = repository.get();
           return new ContentFingerprint(Blobs.readBytes(server, server.findBlob(blob)));
         });
-  }
-
-  private Map<RepositoryPath, Long> readFingerprints() {
-    if (fingerprints == null) {
-      fingerprints = new HashMap<>();
-      try (IndexReader index = workspace.openIndex(state, repository)) {
-        for (IndexEntry entry; (entry = index.readEntry()) != null; ) {
-          if (missingFiles.containsKey(entry.path())) {
-            fingerprints.put(entry.path(), entry.fingerprint());
-          }
-        }
-      }
-    }
-    return fingerprints;
   }
 
   @Override

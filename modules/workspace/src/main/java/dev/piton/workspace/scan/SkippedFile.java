@@ -20,13 +20,15 @@ import java.util.function.Consumer;
  *
  * @param entry the outermost path that is left out
  * @param parentStatus that of the directory which holds {@code path}
+ * @param ancestorsChangedNanos the last change of that, or of a directory above it within {@code entry}
  */
 record SkippedFile(
     RepositoryPath path,
     RepositoryPath entry,
     Reason reason,
     FileStatus status,
-    FileStatus parentStatus) {
+    FileStatus parentStatus,
+    long ancestorsChangedNanos) {
   /** Covers the calls that set a new file's mode and times. */
   private static final long MAX_CREATION_NANOS = Duration.ofMillis(50).toNanos();
 
@@ -46,7 +48,7 @@ record SkippedFile(
       for (RepositoryPath entry : entries) {
         Directory parent = cursor.findParent(entry);
         if (parent != null) {
-          visitChild(parent, parent.getStatus(), entry, entry, reason, visitor);
+          visitChild(parent, parent.getStatus(), 0, entry, entry, reason, visitor);
         }
       }
     }
@@ -55,6 +57,7 @@ record SkippedFile(
   private static void visitChild(
       Directory parent,
       FileStatus parentStatus,
+      long ancestorsChangedNanos,
       RepositoryPath path,
       RepositoryPath entry,
       Reason reason,
@@ -63,7 +66,7 @@ record SkippedFile(
     if (status == null || status.getFileMode() == null) {
       return;
     }
-    SkippedFile file = new SkippedFile(path, entry, reason, status, parentStatus);
+    SkippedFile file = new SkippedFile(path, entry, reason, status, parentStatus, Math.max(ancestorsChangedNanos, parentStatus.changedNanos()));
     if (!status.isDirectory()) {
       visitor.accept(file);
       return;
@@ -73,7 +76,7 @@ record SkippedFile(
       for (String name : directory == null ? List.<String>of() : directory.listNames()) {
         RepositoryPath child = Layout.resolveIfLegal(path, name);
         if (child != null && !Layout.isRepositoryMetadata(name)) {
-          visitChild(requireNonNull(directory), status, child, entry, reason, visitor);
+          visitChild(requireNonNull(directory), status, Math.max(ancestorsChangedNanos, status.changedNanos()), child, entry, reason, visitor);
         }
       }
     } catch (SystemCallException e) {

@@ -25,6 +25,7 @@ public final class DirtyDirectories {
   private record Level(RepositoryPath path, int pathLength, ExpectedChildren children) {}
 
   private final int bitCount;
+  private boolean needsInodes;
   private final BitSet dirtyTrees = new BitSet();
   private final BitSet dirtyFileLists = new BitSet();
 
@@ -41,6 +42,12 @@ public final class DirtyDirectories {
 
   public static DirtyDirectories createEmpty(long indexBytes) {
     return new DirtyDirectories(Math.clamp(indexBytes, MIN_BIT_COUNT, MAX_BIT_COUNT));
+  }
+
+  /** Also counts a file as changed if its entry has no inode, so that a scan records it. */
+  DirtyDirectories requireInodes() {
+    needsInodes = true;
+    return this;
   }
 
   /**
@@ -66,10 +73,12 @@ public final class DirtyDirectories {
           enterLevels(levels, record, seed);
           levelPath = Arrays.copyOf(path, record.getParentLength());
         }
+        long fingerprint =
+            needsInodes && !record.hasInode() ? IndexEntry.NO_FINGERPRINT : record.getFingerprint();
         levels
             .getLast()
             .children()
-            .addFile(path, record.getNameStart(), record.getPathLength(), record.getFingerprint());
+            .addFile(path, record.getNameStart(), record.getPathLength(), fingerprint);
       }
       levels.reversed().forEach(level -> submitLevel(level, pipeline, access));
       pipeline.flush();

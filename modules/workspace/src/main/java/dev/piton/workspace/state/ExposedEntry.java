@@ -12,21 +12,6 @@ import java.util.List;
 public record ExposedEntry(RepositoryPath path, Inode inode) {
   static final String FILE_NAME = "exposed-inodes";
 
-  /** Identifies a file across renames, edits in place and reboots. */
-  public record Inode(long number, long createdNanos) {
-    public static Inode of(FileStatus status) {
-      return new Inode(status.inode(), status.createdNanos());
-    }
-
-    private static Inode readFrom(Decoder decoder) {
-      return new Inode(decoder.readSignedVarint(), decoder.readSignedVarint());
-    }
-
-    private void writeTo(Encoder encoder) {
-      encoder.writeSignedVarint(number).writeSignedVarint(createdNanos);
-    }
-  }
-
   /** An entry counts only while its path has the mark, which an older host removes by itself. */
   public static List<ExposedEntry> readEntries(LockedWorkspace workspace) {
     byte[] bytes = Directories.findContent(workspace.getMetadata(), FILE_NAME);
@@ -54,11 +39,11 @@ public record ExposedEntry(RepositoryPath path, Inode inode) {
   }
 
   private static ExposedEntry readFrom(Decoder decoder) {
-    return new ExposedEntry(decoder.readPath(), Inode.readFrom(decoder));
+    return new ExposedEntry(
+        decoder.readPath(), new Inode(decoder.readSignedVarint(), decoder.readSignedVarint()));
   }
 
   private void writeTo(Encoder encoder) {
-    encoder.writePath(path);
-    inode.writeTo(encoder);
+    encoder.writePath(path).writeSignedVarint(inode.number()).writeSignedVarint(inode.createdNanos());
   }
 }

@@ -10,12 +10,13 @@ import dev.piton.workspace.files.FileStatus;
  *
  * @param fingerprint a hash of the status at which the file was seen to have {@code version}, or
  *     {@link #NO_FINGERPRINT}
+ * @param inode of the file that was last seen at {@code path}, whatever its content
  */
-public record IndexEntry(RepositoryPath path, FileVersion version, long fingerprint) {
+public record IndexEntry(RepositoryPath path, FileVersion version, long fingerprint, Inode inode) {
   public static final long NO_FINGERPRINT = 0;
 
   public IndexEntry(RepositoryPath path, FileVersion version) {
-    this(path, version, NO_FINGERPRINT);
+    this(path, version, NO_FINGERPRINT, Inode.UNKNOWN);
   }
 
   /** Returns a positive value. It covers the boot id, so a reboot invalidates every fingerprint. */
@@ -34,7 +35,7 @@ public record IndexEntry(RepositoryPath path, FileVersion version, long fingerpr
 
   /** Identifies the file with {@code status} to a {@link TreeListing} after an exchange. */
   public IndexEntry withContentStatus(FileStatus status) {
-    return new IndexEntry(path, version, computeContentFingerprint(status));
+    return new IndexEntry(path, version, computeContentFingerprint(status), inode);
   }
 
   /** Returns whether the file {@code path().getName()} with {@code status} has this version. */
@@ -59,6 +60,6 @@ public record IndexEntry(RepositoryPath path, FileVersion version, long fingerpr
   public IndexEntry withStatus(FileStatus status, long clockNanos) {
     long newFingerprint =
         status.changedNanos() < clockNanos ? computeFingerprint(status) : NO_FINGERPRINT;
-    return newFingerprint == fingerprint ? this : new IndexEntry(path, version, newFingerprint);
+    return new IndexEntry(path, version, newFingerprint, Inode.of(status));
   }
 }

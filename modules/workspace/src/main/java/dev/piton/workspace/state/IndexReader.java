@@ -1,5 +1,7 @@
 package dev.piton.workspace.state;
 
+import static java.util.Objects.requireNonNullElse;
+import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.model.CorruptDataException;
@@ -78,6 +80,15 @@ public final class IndexReader implements AutoCloseable {
     return entry;
   }
 
+  /** Consumes the entries before {@code path}, and returns the one at it. */
+  public @Nullable IndexEntry findEntry(RepositoryPath path) {
+    byte[] bytes = path.toBytes();
+    while (peekRecord() != null && record.comparePath(bytes) < 0) {
+      skipRecord();
+    }
+    return peekRecord() != null && record.comparePath(bytes) == 0 ? peekEntry() : null;
+  }
+
   /** Consumes the next entries that are below {@code directory}, and returns their number. */
   public int skipSubtree(RepositoryPath directory) {
     byte[] path = directory.toBytes();
@@ -91,11 +102,9 @@ public final class IndexReader implements AutoCloseable {
   /** Consumes the entries through those below {@code directory}, which {@code writer} gets. */
   void copySubtree(RepositoryPath directory, IndexWriter writer) {
     byte[] path = directory.toBytes();
-    while (peekRecord() != null && record.comparePath(path) < 0) {
-      skipRecord();
-    }
+    var _ = findEntry(directory);
     for (; peekRecord() != null && record.isBelow(path); skipRecord()) {
-      writer.appendRecord(record, record.getFingerprint());
+      writer.appendRecord(record);
     }
   }
 
@@ -145,25 +154,38 @@ public final class IndexReader implements AutoCloseable {
         length >= 0 && length <= 2 * IndexWriter.BLOCK_BYTES,
         "an index block's length is out of range");
     byte[] payload = file.readUpTo(length);
+    int checksum = header.getInt();
+    long blockGeneration = header.getLong();
     Decoder.check(
         payload.length == length
-            && header.getInt() == IndexWriter.computeChecksum(payload)
-            && header.getLong() == generation,
+            && checksum == IndexWriter.computeChecksum(payload)
+            && (blockGeneration == generation || blockGeneration == ~generation),
         "an index block has the wrong checksum or generation");
     record.setBlock(payload);
     isAtEnd = length == 0;
   }
 
-  /** Passes the remaining entries to {@code writer}, with {@code differences} applied in order. */
-  public void copyEntries(List<TreeDiff.Difference> differences, IndexWriter writer) {
+  /**
+   * Passes the remaining entries to {@code writer}, with {@code differences} applied in order. A new
+   * entry gets the inode from {@code inodeFinder}, or else keeps its predecessor's.
+   */
+  public void copyEntries(
+      List<TreeDiff.Difference> differences,
+      Function<RepositoryPath, @Nullable Inode> inodeFinder,
+      IndexWriter writer) {
     for (TreeDiff.Difference difference : differences) {
-      var _ = copyEntriesBefore(difference.path(), writer);
+      RepositoryPath path = difference.path();
+      IndexEntry replaced = copyEntriesBefore(path, writer);
       if (difference.newValue() != null) {
+        Inode inode =
+            requireNonNullElse(
+                inodeFinder.apply(path), replaced == null ? Inode.UNKNOWN : replaced.inode());
         writer.appendEntry(
-            new IndexEntry(difference.path(), FileVersion.of(difference.newValue())));
+            new IndexEntry(
+                path, FileVersion.of(difference.newValue()), IndexEntry.NO_FINGERPRINT, inode));
       }
     }
-    copyEntries(new long[0], writer);
+    copyEntries(new StatusUpdates(), writer);
   }
 
   /**
@@ -172,17 +194,15 @@ public final class IndexReader implements AutoCloseable {
   public @Nullable IndexEntry copyEntriesBefore(RepositoryPath path, IndexWriter writer) {
     byte[] bytes = path.toBytes();
     for (; peekRecord() != null && record.comparePath(bytes) < 0; skipRecord()) {
-      writer.appendRecord(record, record.getFingerprint());
+      writer.appendRecord(record);
     }
     return peekRecord() != null && record.comparePath(bytes) == 0 ? readEntry() : null;
   }
 
-  /** Passes the remaining entries to {@code writer}, with the {@code fingerprints} that are set. */
-  public void copyEntries(long[] fingerprints, IndexWriter writer) {
+  /** Passes the remaining entries to {@code writer}, with {@code updates} applied. */
+  public void copyEntries(StatusUpdates updates, IndexWriter writer) {
     for (int position = 0; peekRecord() != null; position++, skipRecord()) {
-      boolean isSet =
-          position < fingerprints.length && fingerprints[position] != IndexEntry.NO_FINGERPRINT;
-      writer.appendRecord(record, isSet ? fingerprints[position] : record.getFingerprint());
+      updates.writeRecord(position, record, writer);
     }
   }
 

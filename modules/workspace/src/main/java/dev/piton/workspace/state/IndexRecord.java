@@ -10,10 +10,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A cursor over the stored entries of an index, which allocates nothing for one that is not
- * decoded. An entry is its parent if that differs from the last one's, then its name, its version
- * and its fingerprint. Not thread-safe.
+ * decoded. An entry is its flags, its parent if that differs from the last one's, its name, its
+ * version, its fingerprint, and its inode if that is known. Not thread-safe.
  */
 final class IndexRecord {
+  static final int FLAG_PARENT = 1;
+  static final int FLAG_INODE = 2;
+
   private static final int MODE_AND_DIGEST_BYTES = 1 + Digest.SIZE_BYTES;
 
   private byte[] block = new byte[0];
@@ -31,6 +34,8 @@ final class IndexRecord {
 
   private int bodyEnd;
   private long fingerprint;
+  private long inodeNumber;
+  private long createdNanos;
 
   void setBlock(byte[] payload) {
     block = payload;
@@ -42,7 +47,8 @@ final class IndexRecord {
   }
 
   void parseNext() {
-    if (readVarint() != 0) {
+    long flags = readVarint();
+    if ((flags & FLAG_PARENT) != 0) {
       parentLength = readString(0);
       parent = null;
     }
@@ -55,6 +61,9 @@ final class IndexRecord {
     readVarint();
     bodyEnd = offset;
     fingerprint = readVarint();
+    boolean hasInode = (flags & FLAG_INODE) != 0;
+    inodeNumber = hasInode ? readLong() : 0;
+    createdNanos = hasInode ? readLong() : 0;
   }
 
   /** Copies a string to {@code start} of the path, and returns its end there. */
@@ -68,6 +77,12 @@ final class IndexRecord {
     System.arraycopy(block, offset, path, start, (int) length);
     offset += (int) length;
     return end;
+  }
+
+  private long readLong() {
+    Decoder.check(Long.BYTES <= block.length - offset, "an index entry is truncated");
+    offset += Long.BYTES;
+    return ByteBuffer.wrap(block).getLong(offset - Long.BYTES);
   }
 
   private long readVarint() {
@@ -88,7 +103,7 @@ final class IndexRecord {
       parent = decodePath(parentLength);
     }
     return new IndexEntry(
-        parent.resolve(body.readString()), FileVersion.readFrom(body), fingerprint);
+        parent.resolve(body.readString()), FileVersion.readFrom(body), fingerprint, getInode());
   }
 
   private RepositoryPath decodePath(int length) {
@@ -115,6 +130,14 @@ final class IndexRecord {
 
   long getFingerprint() {
     return fingerprint;
+  }
+
+  Inode getInode() {
+    return new Inode(inodeNumber, createdNanos);
+  }
+
+  boolean hasInode() {
+    return inodeNumber != 0;
   }
 
   void writeBody(ByteBuffer output) {

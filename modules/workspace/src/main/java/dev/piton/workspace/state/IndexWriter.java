@@ -10,25 +10,35 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes an index: entries in path order, in blocks that start with their length, their checksum
- * and the index's generation. A block without entries ends the file. Not thread-safe.
+ * and the index's generation. A block without entries ends the file. A block that has an inode
+ * has the complement of the generation, so that 0.6.0 lists the index again instead of misreading it.
+ * Not thread-safe.
  */
 public final class IndexWriter implements AutoCloseable {
   static final int HEADER_BYTES = 2 * Integer.BYTES + Long.BYTES;
   static final int BLOCK_BYTES = 64 << 10;
 
-  /** Above the lengths, the version and the fingerprint of an entry. */
-  private static final int MAX_FIXED_FIELD_BYTES = 80;
+  /** Above the lengths, the version, the fingerprint and the inode of an entry. */
+  private static final int MAX_FIXED_FIELD_BYTES = 96;
 
   private final OpenFile file;
   private final long generation;
   private ByteBuffer block = ByteBuffer.allocate(8 << 10).position(HEADER_BYTES);
   private byte[] parent = new byte[0];
   private @Nullable IndexReader subtreeSource;
+  private boolean storesInodes = true;
+  private boolean blockHasInode;
 
   /** {@code name} must not exist. */
   public IndexWriter(Directory directory, String name, long generation) {
     this.file = directory.createFile(name, false);
     this.generation = generation;
+  }
+
+  /** For a list that, unlike the index, cannot be derived again. */
+  IndexWriter omitInodes() {
+    storesInodes = false;
+    return this;
   }
 
   /** Lets {@link #appendEntry} take a subtree, whose entries it copies from {@code source}. */
@@ -45,24 +55,32 @@ public final class IndexWriter implements AutoCloseable {
     Encoder encoder = new Encoder().writeString(entry.path().getName());
     entry.version().writeTo(encoder);
     byte[] body = encoder.toByteArray();
-    beginEntry(parentPath, parentPath.length, body.length);
+    beginEntry(parentPath, parentPath.length, body.length, entry.inode());
     block.put(body);
-    finishEntry(entry.fingerprint());
+    finishEntry(entry.fingerprint(), entry.inode());
   }
 
-  void appendRecord(IndexRecord record, long fingerprint) {
-    beginEntry(record.getPathBytes(), record.getParentLength(), record.getPathLength());
+  void appendRecord(IndexRecord record) {
+    appendRecord(record, record.getFingerprint(), record.getInode());
+  }
+
+  void appendRecord(IndexRecord record, long fingerprint, Inode inode) {
+    beginEntry(record.getPathBytes(), record.getParentLength(), record.getPathLength(), inode);
     record.writeBody(block);
-    finishEntry(fingerprint);
+    finishEntry(fingerprint, inode);
   }
 
-  private void beginEntry(byte[] path, int parentLength, int minBodyBytes) {
+  private boolean isStored(Inode inode) {
+    return storesInodes && inode.number() != 0;
+  }
+
+  private void beginEntry(byte[] path, int parentLength, int minBodyBytes, Inode inode) {
     int maxEntryBytes = parentLength + minBodyBytes + MAX_FIXED_FIELD_BYTES;
     if (block.remaining() < maxEntryBytes) {
       block = ByteBuffer.allocate(2 * block.capacity() + maxEntryBytes).put(block.flip());
     }
     boolean hasSameParent = Arrays.equals(path, 0, parentLength, parent, 0, parent.length);
-    putVarint(hasSameParent ? 0 : 1);
+    putVarint((hasSameParent ? 0 : IndexRecord.FLAG_PARENT) | (isStored(inode) ? IndexRecord.FLAG_INODE : 0));
     if (!hasSameParent) {
       parent = Arrays.copyOf(path, parentLength);
       putVarint(parentLength);
@@ -70,8 +88,12 @@ public final class IndexWriter implements AutoCloseable {
     }
   }
 
-  private void finishEntry(long fingerprint) {
+  private void finishEntry(long fingerprint, Inode inode) {
     putVarint(fingerprint);
+    if (isStored(inode)) {
+      block.putLong(inode.number()).putLong(inode.createdNanos());
+      blockHasInode = true;
+    }
     if (block.position() >= HEADER_BYTES + BLOCK_BYTES) {
       writeBlock(false);
     }
@@ -101,7 +123,8 @@ public final class IndexWriter implements AutoCloseable {
     ByteBuffer output =
         ByteBuffer.wrap(
             Arrays.copyOf(block.array(), block.position() + (needsTerminator ? HEADER_BYTES : 0)));
-    output.putInt(payloadBytes).putInt((int) checksum.getValue()).putLong(generation);
+    output.putInt(payloadBytes).putInt((int) checksum.getValue()).putLong(blockHasInode ? ~generation : generation);
+    blockHasInode = false;
     if (needsTerminator) {
       output
           .position(block.position())

@@ -127,12 +127,11 @@ public final class MountedFiles {
                     FileMode.SUBMODULE, new BlobId(directory.id().digest()), directory.fileCount());
             return !entry.isUnchanged() || entries.add(new IndexEntry(entry.path(), version));
           }
-          long fingerprint =
-              entry.isUnchanged()
-                  ? IndexEntry.computeFingerprint(requireNonNull(entry.status()))
-                  : IndexEntry.NO_FINGERPRINT;
+          IndexEntry file = new IndexEntry(entry.path(), FileVersion.of(entry.value()));
           return entries.add(
-              new IndexEntry(entry.path(), FileVersion.of(entry.value()), fingerprint));
+              entry.isUnchanged()
+                  ? file.withStatus(requireNonNull(entry.status()), Long.MAX_VALUE)
+                  : file);
         });
     entries.sort(Comparator.comparing(IndexEntry::path));
     EntryCursor earlier = new EntryCursor(earlierEntries);

@@ -169,7 +169,7 @@ public final class Transaction implements AutoCloseable {
   }
 
   static IndexWriter createOutgoing(Directory intent) {
-    return new IndexWriter(intent, OUTGOING, OUTGOING_GENERATION);
+    return new IndexWriter(intent, OUTGOING, OUTGOING_GENERATION).omitInodes();
   }
 
   static IndexReader openOutgoing(Directory intent) {

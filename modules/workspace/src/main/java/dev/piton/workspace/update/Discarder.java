@@ -116,12 +116,13 @@ public final class Discarder {
       transaction.prepareParents(restoredPaths.stream());
       try (StagingSink sink = new StagingSink(transaction.getStaging());
           IndexReader index = workspace.openIndex(state, repository)) {
-        sink.deriveIndex(index, List.of());
-        if (!restoredPaths.isEmpty()) {
-          ContentFetcher.fetchNewSides(
-              repository.get(),
-              listBaseFiles(repository.get(), state.base().changeset(), restoredPaths),
-              sink);
+        List<Difference> restoredFiles =
+            restoredPaths.isEmpty()
+                ? List.of()
+                : listBaseFiles(repository.get(), state.base().changeset(), restoredPaths);
+        sink.deriveIndex(index, restoredFiles, workspace.getRoot());
+        if (!restoredFiles.isEmpty()) {
+          ContentFetcher.fetchNewSides(repository.get(), restoredFiles, sink);
         }
         sink.writeState(
             WorkspaceState.of(state.base(), state.paths(), sink.getGeneration())

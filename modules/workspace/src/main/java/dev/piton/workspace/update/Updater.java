@@ -118,7 +118,7 @@ public final class Updater {
       merge.stageFiles(plan.merged);
       try (StagingSink sink = new StagingSink(transaction.getStaging());
           IndexReader index = workspace.openIndex(state, () -> repository)) {
-        sink.deriveIndex(index, differences);
+        sink.deriveIndex(index, differences, workspace.getRoot());
         ContentFetcher.fetchNewSides(repository, List.copyOf(plan.incoming.values()), sink);
         sink.writeState(
             finishState.apply(
