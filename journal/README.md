@@ -110,6 +110,7 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 - [A checkout into an existing workspace](workspace-reuse.md)
 - [Workspaces of 300,000 files](large-workspaces.md)
 - [A commit deletes only what the user deleted](missing-files.md)
+- [The index records each file's inode](recorded-inodes.md)
 - [`--idempotency-key`](idempotency-key.md)
 - [The user's Git configuration](git-settings.md)
 - [Ways around creating a job's files](file-creation.md)

@@ -30,7 +30,6 @@ A tmpfs over a directory is not recognized by being empty, since an `update` wri
 **An independent check (a model) found** that an update erased the evidence: it created the old directory again and moved the state's time. So the possible moves are
 now recorded before each new base, which costs `update` a scan. It also landed a volume with the same file names, and a move into a directory without permissions.
 
-**Known limits.** A file that is renamed, moved to an ignored path, and then given a new inode by an editor is taken for a build's output, as is `cp f build/ && rm f`.
-A build output that was rewritten in place since an earlier commit causes a needless question.
+**Later** the index did get [each file's inode](recorded-inodes.md), since times and content lost a rewritten file and asked beside many outputs.
 
 **Tests.** `MissingFilesTest`, `GitAgreementPropertyTest`, `MaskedWorkspaceTest`.

@@ -162,18 +162,24 @@ void defer_cancellation(bool is_deferred) {
   set_cancelled_connection(is_deferred ? -1 : connection, SHUT_RDWR);
 }
 
-/* Appends the message of a JSON error, in which control characters stay escaped. */
-void read_error_message(struct buffer *message) {
-  static const char FIELD[] = "\"message\":\"";
+/* Appends the string that follows prefix in a JSON body. Its control characters stay escaped. */
+static void append_field(const char *body, const char *prefix, struct buffer *value) {
+  const char *text = strstr(body, prefix);
+  for (text = text == NULL ? "" : text + strlen(prefix); *text != '"' && (unsigned char)*text >= ' '; text++) {
+    if (text[0] == '\\' && (text[1] == '"' || text[1] == '\\')) text++;
+    append_bytes(value, text, 1);
+  }
+}
+
+/* Appends the message of a JSON error, and the name of its ErrorReason with a NUL. */
+void read_error(struct buffer *message, struct buffer *reason) {
   char body[MAX_ERROR_BYTES];
   size_t length = 0;
   while (length + 1 < sizeof body && receive_body(body + length, 1)) length++;
   body[length] = '\0';
-  const char *text = strstr(body, FIELD);
-  for (text = text == NULL ? "" : text + strlen(FIELD); *text != '"' && (unsigned char)*text >= ' '; text++) {
-    if (text[0] == '\\' && (text[1] == '"' || text[1] == '\\')) text++;
-    append_bytes(message, text, 1);
-  }
+  append_field(body, "\"message\":\"", message);
+  append_field(body, "\"reason\":\"", reason);
+  append_bytes(reason, "", 1);
 }
 
 bool has_timed_out(void) { return is_timed_out; }

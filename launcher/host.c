@@ -141,6 +141,7 @@ static bool asks_for_help(char **arguments) {
 static int run_attempt(void) {
   encode_request();
   int result = COMMAND_NOT_STARTED;
+  bool is_shutting_down = false;
   int status = open_exchange(job.url + strlen("unix://"), job.token, job.arguments[0], job.has_target);
   /* The previous attempt may have ended between two exchanges. */
   if (status == 200 && job.is_checkout) restore_original_root();
@@ -153,17 +154,17 @@ static int run_attempt(void) {
                 is_mount_command(job.arguments[0]) ? ", so mounts are unavailable; piton checkout needs none" : "");
   } else if (status != 200 && status != STATUS_LOST) {
     set_failure(status == 429 || status == 503 ? EXIT_UNAVAILABLE : EXIT_ERROR, "", "");
-    read_error_message(&job.reason);
+    struct buffer error_reason = {0};
+    read_error(&job.reason, &error_reason);
+    is_shutting_down = strcmp(error_reason.bytes, "shutting_down") == 0;
+    free_buffer(&error_reason);
     /* A JVM would add to an overload. After another error, it may not need the host at all. */
     if (job.failure_exit_code == EXIT_UNAVAILABLE) result = HOST_UNAVAILABLE;
   } else if ((result = status == 200 ? serve_operations() : CONNECTION_LOST) == CONNECTION_LOST) {
     set_failure(EXIT_UNAVAILABLE, "no response from the host cache: ", has_timed_out() ? "timed out" : "connection closed");
     if (has_timed_out()) result = HOST_UNAVAILABLE;
   }
-  static const char SHUTDOWN_MESSAGE[] = "the node is shutting down";
-  job.is_host_stopped = status == STATUS_UNREACHABLE || result == CONNECTION_LOST ||
-                        (status == 503 && job.reason.size == strlen(SHUTDOWN_MESSAGE) &&
-                         memcmp(job.reason.bytes, SHUTDOWN_MESSAGE, job.reason.size) == 0);
+  job.is_host_stopped = status == STATUS_UNREACHABLE || result == CONNECTION_LOST || is_shutting_down;
   finish_batches();
   close_exchange();
   release_target();

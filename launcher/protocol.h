@@ -117,7 +117,7 @@ int open_request(const char *socket_path, const char *token, const char *head, b
 size_t receive_body_part(void *bytes, size_t size);
 bool is_body_complete(void);
 bool receive_body(void *bytes, size_t size);
-void read_error_message(struct buffer *message);
+void read_error(struct buffer *message, struct buffer *reason);
 void defer_cancellation(bool is_deferred);
 bool has_timed_out(void);
 void close_exchange(void);

@@ -6,6 +6,7 @@ import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Codec;
 import dev.piton.model.Decoder;
+import dev.piton.model.Description;
 import dev.piton.model.Encoder;
 import dev.piton.model.PitonException;
 import dev.piton.model.Text;
@@ -192,6 +193,21 @@ public record ChangeRecord(
         throw PitonException.invalidRequest(
             "draft=%s was amended; land draft=%s, or rebase the stack onto it"
                 .formatted(draft, getLatest().draft));
+      }
+    }
+  }
+
+  /**
+   * Precedes a land of {@code draft} as a changeset of its own. Throws INVALID_REQUEST if its edits
+   * have landed only below the top of a squash, which may have kept some of them off main.
+   */
+  public void checkNeverSquashed(ChangesetId draft, Function<ChangesetId, Changeset> reader) {
+    for (DraftStatus.Landing landing : listLandings()) {
+      Description landed = reader.apply(landing.changeset()).description();
+      if (Lineage.isSquash(landed) && !landing.draft().equals(landed.draft())) {
+        throw PitonException.invalidRequest(
+            "the change of draft=%s landed only within the squash changeset=%s, which may have omitted some of its content; squash the stack again"
+                .formatted(draft, landing.changeset()));
       }
     }
   }

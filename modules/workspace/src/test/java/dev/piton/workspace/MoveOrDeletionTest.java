@@ -64,11 +64,16 @@ class MoveOrDeletionTest extends WorkspaceFixture {
   private void checkOutSources() {
     checkOut(
         Map.of(
-            ".gitignore", "file:*.log\nout/",
-            PATH, "file:" + createContent("a"),
-            "src/lib/b.py", "file:" + createContent("b"),
-            "src/lib/c.py", "file:" + createContent("c"),
-            "src/main.py", "file:" + createContent("m")));
+            ".gitignore",
+            "file:*.log\nout/",
+            PATH,
+            "file:" + createContent("a"),
+            "src/lib/b.py",
+            "file:" + createContent("b"),
+            "src/lib/c.py",
+            "file:" + createContent("c"),
+            "src/main.py",
+            "file:" + createContent("m")));
   }
 
   private void runSteps(String script) throws Exception {
@@ -85,7 +90,8 @@ class MoveOrDeletionTest extends WorkspaceFixture {
 
   static List<Arguments> listMoves() {
     List<Arguments> cases = new ArrayList<>();
-    MOVES.forEach(move -> cases.addAll(List.of(Arguments.of(move, false), Arguments.of(move, true))));
+    MOVES.forEach(
+        move -> cases.addAll(List.of(Arguments.of(move, false), Arguments.of(move, true))));
     return cases;
   }
 

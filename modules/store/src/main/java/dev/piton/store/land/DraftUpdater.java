@@ -164,9 +164,14 @@ public final class DraftUpdater {
                     publish.listSources().stream(),
                     publish.expectations().stream().map(DraftUpdate.Expectation::source))
                 .toList());
+    // A land of an amended draft must fail, so the two exclude each other.
+    boolean amends =
+        publish.replacements().stream()
+            .map(replacement -> readDraft(replacement.draft()))
+            .anyMatch(draft -> Lineage.findPredecessor(draft, Lineage.Kind.AMENDMENT) != null);
     CompletableFuture<Outcome> outcome =
         proposeUnderLock(
-            isCompareAndSwap ? Set.of() : updated,
+            isCompareAndSwap && !amends ? Set.of() : updated,
             updated,
             () -> {
               logClient.awaitReadIndex();

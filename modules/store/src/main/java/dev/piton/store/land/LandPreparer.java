@@ -149,6 +149,12 @@ final class LandPreparer {
       ImportedCommit commit = squashStack(caller, stack, request.squashMessage(), staging);
       return acceptLand(paths, stackPaths.size(), tip, List.of(commit), staging);
     }
+    stack.drafts().stream()
+        .filter(header -> Lineage.findPredecessor(header.changeset()) != null)
+        .forEach(header ->
+            changes
+                .readRecord(header.id())
+                .checkNeverSquashed(header.id(), objects::readChangeset));
     Set<RepositoryPath> lowerPaths = new HashSet<>();
     List<ImportedCommit> commits = new ArrayList<>();
     OffsetDateTime time = logClient.readTime();

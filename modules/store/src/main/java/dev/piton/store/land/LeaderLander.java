@@ -114,8 +114,8 @@ final class LeaderLander implements AutoCloseable {
 
   /**
    * Applies every earlier update and land of the changes of {@code requireOpen}, and excludes later
-   * ones until {@code attempt} ends. Another leader ignores the lock, so such a land is tied to
-   * this term.
+   * ones until {@code attempt} ends. The same holds for amendments of the land's own changes.
+   * Another leader ignores the lock, so the land is tied to this term.
    */
   private void lockChanges(LandRequest.OfDraft land, Attempt attempt) {
     Set<ChangesetId> landedChanges =
@@ -133,14 +133,13 @@ final class LeaderLander implements AutoCloseable {
             landedChanges,
             Deadline.after(LogClient.LEADER_TIMEOUT));
     var _ = attempt.completion.thenRun(release);
-    if (land.requireOpen().isEmpty()) {
-      return;
-    }
     attempt.checkedTerm = logClient.getLeaderTerm();
     if (attempt.checkedTerm.isEmpty()) {
       throw PitonException.unavailable("the leader changed before the land");
     }
-    logClient.awaitReadIndex();
+    if (!land.requireOpen().isEmpty()) {
+      logClient.awaitReadIndex();
+    }
   }
 
   private LandResult runAttempt(

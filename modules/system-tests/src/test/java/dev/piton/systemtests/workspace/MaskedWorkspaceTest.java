@@ -9,6 +9,9 @@ import dev.piton.systemtests.harness.TestCommand;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Lands from a sandbox that hides files, in a mount namespace of its own. */
 class MaskedWorkspaceTest {
@@ -80,6 +83,46 @@ class MaskedWorkspaceTest {
         "$0" discard stale; "$0" status; rm stale/secrets/new; "$0" land -m m
         """
             .formatted(base));
+  }
+
+  /** The volume is a copy, so the files below it miss what {@code command} changes. */
+  @ParameterizedTest
+  @CsvSource({"updated, update", "reused, checkout . reused"})
+  void fileThatMainDeletedUnderAVolumeIsNotNew(String directory, String command) {
+    String base =
+        CLUSTER.getApi().landFiles("m", Map.of(directory + "/d/a", "1", directory + "/d/old", "2"));
+    runInSandbox(
+        "unshare --mount ",
+        """
+        d=%s; "$0" checkout "$WORKSPACE.other" $d
+        (cd "$WORKSPACE.other"; rm $d/d/old; "$0" land -m m)
+        "$0" checkout "$WORKSPACE" $d --rev %s; cd "$WORKSPACE"
+        cp -r $d/d ../volume-$d; mount --bind ../volume-$d $d/d; "$0" %s; umount $d/d
+        if "$0" land -m m 2>../error; then exit 1; fi
+        grep "$d/d/old. are masked" ../error
+        "$0" discard $d/d; test ! -e $d/d/old
+        """
+            .formatted(directory, base, command));
+  }
+
+  /** A copy-up keeps the inode number, and the upper layer reuses that of a deleted file. */
+  @ParameterizedTest
+  @ValueSource(strings = {"lower", "merged"})
+  void rewrittenMoveOnOverlayIsNoDeletion(String layer) {
+    CLUSTER.getApi().landFiles("m", Map.of(layer + "/.gitignore", "*.log", layer + "/a", "1"));
+    runInSandbox(
+        "unshare --mount ",
+        """
+        mkdir "$WORKSPACE"; mount -t tmpfs tmpfs "$WORKSPACE"; cd "$WORKSPACE"; mkdir lower upper work merged
+        d=%s; test $d = merged || "$0" checkout lower/w $d
+        mount -t overlay -o lowerdir=lower,upperdir=upper,workdir=work overlay merged
+        test $d = lower || "$0" checkout merged/w $d
+        cd merged/w; mv $d/a $d/notes.log; seq 100 >$d/notes.log
+        if "$0" land -m m 2>../error; then exit 1; fi
+        grep "may have moved to .$d/notes.log" ../error
+        rm $d/notes.log; seq 100 >$d/build.log; "$0" land -m m
+        """
+            .formatted(layer));
   }
 
   /** There a move makes a new inode, as a build's copy does. */

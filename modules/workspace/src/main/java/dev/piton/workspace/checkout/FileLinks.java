@@ -1,6 +1,5 @@
 package dev.piton.workspace.checkout;
 
-import dev.piton.workspace.state.StatusUpdates;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.model.FileMode;
@@ -15,6 +14,7 @@ import dev.piton.workspace.state.IndexEntry;
 import dev.piton.workspace.state.IndexReader;
 import dev.piton.workspace.state.Layout;
 import dev.piton.workspace.state.LockedWorkspace;
+import dev.piton.workspace.state.StatusUpdates;
 import dev.piton.workspace.state.TreeListing;
 import dev.piton.workspace.state.WorkspaceState;
 import java.util.ArrayList;

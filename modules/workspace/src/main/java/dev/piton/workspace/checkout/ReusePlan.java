@@ -176,6 +176,10 @@ final class ReusePlan implements AutoCloseable {
         .noneMatch(entry -> entry.version().isSubtree());
   }
 
+  List<RepositoryPath> getMountPoints() {
+    return mountPoints;
+  }
+
   boolean hasMountPointWithin(RepositoryPath subtree) {
     return mountPoints.stream().anyMatch(path -> path.isWithin(subtree));
   }

@@ -1,7 +1,5 @@
 package dev.piton.workspace.checkout;
 
-import dev.piton.workspace.files.SystemCallException;
-import dev.piton.workspace.state.Inode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -18,10 +16,12 @@ import dev.piton.workspace.files.DirectoryCursor;
 import dev.piton.workspace.files.FilePipeline;
 import dev.piton.workspace.files.FileStatus;
 import dev.piton.workspace.files.OpenFile;
+import dev.piton.workspace.files.SystemCallException;
 import dev.piton.workspace.state.Base;
 import dev.piton.workspace.state.FileVersion;
 import dev.piton.workspace.state.IndexEntry;
 import dev.piton.workspace.state.IndexReader;
+import dev.piton.workspace.state.Inode;
 import dev.piton.workspace.state.Layout;
 import dev.piton.workspace.state.WorkspaceState;
 import java.util.List;
@@ -63,8 +63,9 @@ public final class StagingSink implements FileSink, AutoCloseable {
   }
 
   /**
-   * Makes the index that of {@code source} with {@code differences} applied, whichever files follow.
-   * Each new entry has the inode of its staged file, or else of that in {@code workspaceRoot}.
+   * Makes the index that of {@code source} with {@code differences} applied, whichever files
+   * follow. Each new entry has the inode of its staged file, or else of that in {@code
+   * workspaceRoot}.
    */
   public void deriveIndex(
       IndexReader source, List<TreeDiff.Difference> differences, Directory workspaceRoot) {

@@ -16,6 +16,8 @@ import dev.piton.workspace.files.FileStatus;
 import dev.piton.workspace.files.MemoryCharge;
 import dev.piton.workspace.files.SystemCallException;
 import dev.piton.workspace.scan.IgnoreRules;
+import dev.piton.workspace.scan.LocalFiles;
+import dev.piton.workspace.scan.MaskedPaths;
 import dev.piton.workspace.state.Base;
 import dev.piton.workspace.state.DiscardedFiles;
 import dev.piton.workspace.state.DisplacedTree;
@@ -221,6 +223,10 @@ final class WorkspaceReuse {
     if (scope == null) {
       SpareRoot.disownSpare(workspace);
     }
+    boolean hadWrittenMounts = !PathMarks.WRITTEN_MOUNTS.readPaths(workspace).isEmpty();
+    if (plan.findChangedSubtree() != null || state == null || !state.base().equals(base)) {
+      PathMarks.WRITTEN_MOUNTS.addPaths(workspace, plan.getMountPoints());
+    }
     try (StagingArea spare = openSpare(parent, name)) {
       if (spare != null || request.isInPlace() || !tryExchange(parent, name)) {
         changeInPlace(parent, name, spare);
@@ -228,6 +234,11 @@ final class WorkspaceReuse {
     }
     if (!request.discardsLocalData()) {
       PathMarks.removeAll(workspace);
+    }
+    if (hadWrittenMounts) {
+      try (LocalFiles files = new LocalFiles(workspace.getRoot())) {
+        MaskedPaths.forgetFormerMounts(workspace, files, List.of());
+      }
     }
     workspace.checkRemovals();
     return base;

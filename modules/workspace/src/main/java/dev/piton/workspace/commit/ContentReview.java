@@ -29,12 +29,12 @@ final class ContentReview {
     masks.values().forEach(mask -> maskPaths.add(mask.path()));
     boolean hasMount = masks.values().stream().anyMatch(mask -> !mask.isSpecial());
     throw new WorkspaceException(
-        "the tracked files %s are masked by a special file or a mount point at %s; nothing was committed. Remove that, or name the PATHs to commit%s"
+        "the files %s are masked by a special file or a mount point at %s; nothing was committed. Remove that, or name the PATHs to commit%s"
             .formatted(
                 WorkspaceException.describePaths(masks.keySet()),
                 WorkspaceException.describePaths(maskPaths),
                 hasMount
-                    ? "; if you changed a mounted file, piton add --force PATH confirms it"
+                    ? "; if you changed a mounted file, piton add --force PATH confirms it, and once the mount is gone, piton discard PATH restores the files"
                     : ""));
   }
 

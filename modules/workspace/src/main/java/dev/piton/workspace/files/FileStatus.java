@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The result of {@code statx}, whose layout is the same on every architecture.
  *
- * @param createdNanos the birth time; 0 if the file system stores none, or a launcher of 0.6.0 sent it
+ * @param createdNanos the birth time; 0 if the file system stores none, or a launcher of 0.6.0 sent
+ *     it
  */
 public record FileStatus(
     int mode,

@@ -125,8 +125,7 @@ public final class JobChannel {
     RemoteDirectory parent = RemoteDirectory.ofParent(this, path, effectiveUserId);
     describers.set(PARENT_HANDLE, parent::describeChild);
     RequestContext.getCurrent().setHeartbeatSender(this::trySendHeartbeat);
-    sendDeferred(
-        new Request(JobOperation.CONFIRM, 0, "", 0, CONFIRM_WITH_BIRTH_TIMES, NO_DATA));
+    sendDeferred(new Request(JobOperation.CONFIRM, 0, "", 0, CONFIRM_WITH_BIRTH_TIMES, NO_DATA));
     if (!exists) {
       sendDeferred(new Request(JobOperation.CREATE_PARENT, PARENT_HANDLE, ""));
     }

@@ -1,22 +1,20 @@
 package dev.piton.workspace.scan;
 
 import dev.piton.model.PathSelection;
-import java.util.Collection;
-import java.util.TreeMap;
-import java.util.HashSet;
-import java.util.Set;
 import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.DirectoryCursor;
 import dev.piton.workspace.files.FileStatus;
+import dev.piton.workspace.state.Layout;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
-import dev.piton.workspace.state.Layout;
-import java.util.TreeSet;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
@@ -37,7 +35,8 @@ final class BuildOutputs {
    *
    * @param stemsByChangeTime of the skipped ones that are named after their source
    */
-  private record Outputs(NavigableMap<Long, Set<String>> stemsByChangeTime, boolean hasLink, boolean hasCopy) {}
+  private record Outputs(
+      NavigableMap<Long, Set<String>> stemsByChangeTime, boolean hasLink, boolean hasCopy) {}
 
   private final Directory root;
   private final PathSelection skipped;
@@ -46,7 +45,8 @@ final class BuildOutputs {
   private final Map<RepositoryPath, Long> lastEntryTimes = new HashMap<>();
   private final Map<RepositoryPath, Long> removalCounts;
 
-  BuildOutputs(Directory root, List<RepositoryPath> skippedPaths, Collection<MissingFile> missingFiles) {
+  BuildOutputs(
+      Directory root, List<RepositoryPath> skippedPaths, Collection<MissingFile> missingFiles) {
     this.skipped = PathSelection.of(skippedPaths);
     this.root = root;
     this.removalCounts =
@@ -56,14 +56,24 @@ final class BuildOutputs {
             .collect(Collectors.groupingBy(RepositoryPath::getParent, Collectors.counting()));
   }
 
-  /** {@code file} has the inode of {@code missing}. Returns whether it had it before the removal. */
+  /**
+   * {@code file} has the inode of {@code missing}. Returns whether it had it before the removal.
+   */
   boolean isHardLink(SkippedFile file, MissingFile missing) {
     // An unlink changes the inode and the source's directory; a rename also the destination's.
     long changedNanos = file.status().changedNanos();
-    return (missing.hasNameOf(file) && findSiblingOutputs(file, missing).hasLink())
+    return hasLinkedRelative(file.path(), missing.path())
         || (Math.abs(changedNanos - missing.removalNanos()) <= CLOCK_TICK_NANOS
             && Math.max(file.ancestorsChangedNanos(), file.status().modifiedNanos())
                 < changedNanos - CLOCK_TICK_NANOS);
+  }
+
+  private boolean hasLinkedRelative(RepositoryPath target, RepositoryPath source) {
+    return !source.isRoot()
+        && !target.isRoot()
+        && source.getName().equals(target.getName())
+        && (getOutputs(source.getParent(), target.getParent()).hasLink()
+            || hasLinkedRelative(target.getParent(), source.getParent()));
   }
 
   /** Returns whether {@code file} came from {@code cp -p} or {@code ln}, as a sibling did. */
@@ -140,6 +150,10 @@ final class BuildOutputs {
       source = source.getParent();
       target = target.getParent();
     }
+    return getOutputs(source, target);
+  }
+
+  private Outputs getOutputs(RepositoryPath source, RepositoryPath target) {
     return outputsByDirectories.computeIfAbsent(
         List.of(source, target), pair -> findOutputs(pair.getFirst(), pair.getLast()));
   }

@@ -1,6 +1,5 @@
 package dev.piton.workspace.scan;
 
-import dev.piton.workspace.state.Inode;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.workspace.files.Directory;
@@ -9,6 +8,7 @@ import dev.piton.workspace.files.FileBatcher;
 import dev.piton.workspace.files.FileStatus;
 import dev.piton.workspace.state.ExecutableBit;
 import dev.piton.workspace.state.IndexEntry;
+import dev.piton.workspace.state.Inode;
 import dev.piton.workspace.state.LockedWorkspace;
 import dev.piton.workspace.state.WorkspaceState;
 import java.util.ArrayList;
@@ -75,7 +75,8 @@ final class ContentVerifier implements AutoCloseable {
     } else if (status.changedNanos() < candidate.clockNanos()) {
       // The clock was read before the content. A write after that has a change time at or past the
       // clock, so it changes the fingerprint of any file whose change time is before the clock.
-      fingerprints.addFingerprint(candidate.position(), IndexEntry.computeFingerprint(status), status);
+      fingerprints.addFingerprint(
+          candidate.position(), IndexEntry.computeFingerprint(status), status);
     }
   }
 

@@ -1,13 +1,12 @@
 package dev.piton.workspace.scan;
 
 import dev.piton.workspace.files.FileStatus;
-import dev.piton.workspace.state.Inode;
-import dev.piton.workspace.state.StatusUpdates;
 import dev.piton.workspace.files.SystemCallException;
 import dev.piton.workspace.state.IndexReader;
+import dev.piton.workspace.state.Inode;
 import dev.piton.workspace.state.LockedWorkspace;
+import dev.piton.workspace.state.StatusUpdates;
 import dev.piton.workspace.state.WorkspaceState;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -9,6 +9,7 @@ import dev.piton.workspace.state.LockedWorkspace;
 import dev.piton.workspace.state.PathMarks;
 import dev.piton.workspace.state.WorkspaceException;
 import dev.piton.workspace.state.WorkspaceState;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,17 +35,22 @@ public final class MaskedPaths {
 
   private final LocalFiles files;
   private final Map<RepositoryPath, Optional<Mask>> masksByDirectory = new HashMap<>();
+  private final List<RepositoryPath> formerMounts = new ArrayList<>();
 
   private MaskedPaths(LockedWorkspace workspace, LocalFiles files) {
     this.files = files;
     for (RepositoryPath path : PathMarks.WRITTEN_MOUNTS.readPaths(workspace)) {
       masksByDirectory.put(path, Optional.of(new Mask(path, false)));
+      if (findMaskAt(path).isEmpty()) {
+        formerMounts.add(path);
+      }
     }
   }
 
   /**
    * Returns the mask of each tracked file of {@code changes} at or below a special file or a mount
-   * point, unless the user has confirmed that change.
+   * point, unless the user has confirmed that change. Below a written mount that is gone, a new
+   * file may be one that the base has deleted, so it is masked too.
    */
   public static NavigableMap<RepositoryPath, Mask> findMasks(
       LockedWorkspace workspace, LocalFiles files, List<LocalChange> changes) {
@@ -52,7 +58,7 @@ public final class MaskedPaths {
     NavigableMap<RepositoryPath, Mask> masks = new TreeMap<>();
     for (LocalChange change : changes) {
       RepositoryPath path = change.path();
-      if (change.base() != null) {
+      if (change.base() != null || finder.formerMounts.stream().anyMatch(path::isBelow)) {
         finder
             .findMaskAt(path)
             .or(() -> finder.findMaskAbove(path))
@@ -66,14 +72,14 @@ public final class MaskedPaths {
   }
 
   /** Forgets each written mount point that is gone, and has left none of all {@code changes}. */
-  static void forgetFormerMounts(
+  public static void forgetFormerMounts(
       LockedWorkspace workspace, LocalFiles files, List<LocalChange> changes) {
     MaskedPaths finder = new MaskedPaths(workspace, files);
     try {
       PathMarks.WRITTEN_MOUNTS.removePaths(
           workspace,
           path ->
-              finder.findMaskAt(path).isEmpty()
+              finder.formerMounts.contains(path)
                   && changes.stream().noneMatch(change -> change.path().isWithin(path)));
     } catch (SystemCallException _) {
       // A read-only workspace keeps the mark.
@@ -82,7 +88,8 @@ public final class MaskedPaths {
 
   /**
    * Throws if one of {@code paths}, which a new base changes, is at or below a mask. The hidden
-   * files would keep their old state, and look like local changes once the mask is gone.
+   * files would keep their old state, and look like local changes once the mask is gone. A volume
+   * that has the tracked files is only recorded.
    */
   public static void checkUnmasked(
       LockedWorkspace workspace,
@@ -112,6 +119,7 @@ public final class MaskedPaths {
             "the new base has changes at or below the special file or mount point that masks %s; nothing was changed. Remove that, or, if you changed a mounted file, confirm it with piton add --force PATH"
                 .formatted(WorkspaceException.describePaths(masks.keySet())));
       }
+      PathMarks.WRITTEN_MOUNTS.addPaths(workspace, candidates);
     }
   }
 
@@ -148,7 +156,8 @@ public final class MaskedPaths {
     return status != null
             && (status.getFileMode() == null
                 || status.isMountRoot()
-                || (status.isDirectory() && status.device() != files.getParentStatus(path).device()))
+                || (status.isDirectory()
+                    && status.device() != files.getParentStatus(path).device()))
         ? Optional.of(new Mask(path, status.getFileMode() == null))
         : Optional.empty();
   }

@@ -1,8 +1,7 @@
 package dev.piton.workspace.scan;
 
-import static java.util.Objects.requireNonNullElse;
-import dev.piton.workspace.state.Inode;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.piton.api.Blobs;
 import dev.piton.api.Repository;
@@ -19,13 +18,10 @@ import dev.piton.workspace.scan.SkippedFile.Reason;
 import dev.piton.workspace.state.FileVersion;
 import dev.piton.workspace.state.IndexEntry;
 import dev.piton.workspace.state.IndexReader;
-import dev.piton.workspace.state.Layout;
+import dev.piton.workspace.state.Inode;
 import dev.piton.workspace.state.LockedWorkspace;
 import dev.piton.workspace.state.PathMarks;
 import dev.piton.workspace.state.WorkspaceState;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -40,8 +36,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Applies the rule that a commit deletes only what the user deleted: a missing file is not known to
  * be deleted while the commit leaves out a file that may be it. That is one with its inode, its
- * content, half of its content or its name, except an ignored file that is a build's output.
- * The result only stops a commit, and never adds a file to it. Not thread-safe.
+ * content, half of its content or its name, except an ignored file that is a build's output. The
+ * result only stops a commit, and never adds a file to it. Not thread-safe.
  */
 public final class MissingFiles implements AutoCloseable {
   private static final double MIN_SIMILARITY = 0.5;
@@ -116,7 +112,8 @@ public final class MissingFiles implements AutoCloseable {
         });
     if (!missingFiles.isEmpty()) {
       RecordedInodes inodes = new RecordedInodes(workspace);
-      BuildOutputs outputs = new BuildOutputs(workspace.getRoot(), scan.skippedPaths(), missingFiles.values());
+      BuildOutputs outputs =
+          new BuildOutputs(workspace.getRoot(), scan.skippedPaths(), missingFiles.values());
       entries.forEach((reason, paths) ->
           SkippedFile.visitFiles(
               workspace.getRoot(),
@@ -274,7 +271,9 @@ public final class MissingFiles implements AutoCloseable {
       }
     }
 
-    /** Another user's directory that was created after the base is a build's, such as a container's. */
+    /**
+     * Another user's directory that was created after the base is a build's, such as a container's.
+     */
     private void matchUnreadableDirectory() {
       boolean isOwned = file.status().ownerId() == workspace.getRoot().getEffectiveUserId();
       if (isOwned || SkippedFile.isReused(file.status(), baseNanos)) {
@@ -348,7 +347,9 @@ public final class MissingFiles implements AutoCloseable {
           && SkippedFile.isReused(file.parentStatus(), baseNanos);
     }
 
-    /** Returns whether the skipped entry is a copy of the removed directory, with the same layout. */
+    /**
+     * Returns whether the skipped entry is a copy of the removed directory, with the same layout.
+     */
     private boolean replacesDirectory(MissingFile missing) {
       RepositoryPath directory = missing.removedDirectory();
       return directory != null

@@ -11,7 +11,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
-/** Decides whether a skipped file is the inode that the index has for a missing one. Not thread-safe. */
+/**
+ * Decides whether a skipped file is the inode that the index has for a missing one. Not
+ * thread-safe.
+ */
 final class RecordedInodes {
   /** overlayfs may keep the number of a layer above these bits. */
   private static final long NUMBER_MASK = (1L << 48) - 1;
@@ -19,7 +22,9 @@ final class RecordedInodes {
   private final LockedWorkspace workspace;
   private final FileStatus stateStatus;
 
-  /** An inode that was born earlier is of the original of a copied workspace, or of a lower layer. */
+  /**
+   * An inode that was born earlier is of the original of a copied workspace, or of a lower layer.
+   */
   private final long workspaceCreatedNanos;
 
   private @Nullable Boolean isOnOverlay;
@@ -59,9 +64,7 @@ final class RecordedInodes {
   /** Returns whether {@code file} was another inode while {@code missing} was at its path. */
   boolean hasCoexisted(SkippedFile file, MissingFile missing) {
     long createdNanos = file.status().createdNanos();
-    return isCurrent(missing.entry().inode())
-        && createdNanos != 0
-        && createdNanos < getBaseNanos();
+    return isCurrent(missing.entry().inode()) && createdNanos != 0 && createdNanos < getBaseNanos();
   }
 
   private boolean isCurrent(Inode inode) {

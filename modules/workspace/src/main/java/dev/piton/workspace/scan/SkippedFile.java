@@ -20,7 +20,8 @@ import java.util.function.Consumer;
  *
  * @param entry the outermost path that is left out
  * @param parentStatus that of the directory which holds {@code path}
- * @param ancestorsChangedNanos the last change of that, or of a directory above it within {@code entry}
+ * @param ancestorsChangedNanos the last change of that, or of a directory above it within {@code
+ *     entry}
  */
 record SkippedFile(
     RepositoryPath path,
@@ -66,7 +67,14 @@ record SkippedFile(
     if (status == null || status.getFileMode() == null) {
       return;
     }
-    SkippedFile file = new SkippedFile(path, entry, reason, status, parentStatus, Math.max(ancestorsChangedNanos, parentStatus.changedNanos()));
+    SkippedFile file =
+        new SkippedFile(
+            path,
+            entry,
+            reason,
+            status,
+            parentStatus,
+            Math.max(ancestorsChangedNanos, parentStatus.changedNanos()));
     if (!status.isDirectory()) {
       visitor.accept(file);
       return;
@@ -76,7 +84,14 @@ record SkippedFile(
       for (String name : directory == null ? List.<String>of() : directory.listNames()) {
         RepositoryPath child = Layout.resolveIfLegal(path, name);
         if (child != null && !Layout.isRepositoryMetadata(name)) {
-          visitChild(requireNonNull(directory), status, Math.max(ancestorsChangedNanos, status.changedNanos()), child, entry, reason, visitor);
+          visitChild(
+              requireNonNull(directory),
+              status,
+              Math.max(ancestorsChangedNanos, status.changedNanos()),
+              child,
+              entry,
+              reason,
+              visitor);
         }
       }
     } catch (SystemCallException e) {

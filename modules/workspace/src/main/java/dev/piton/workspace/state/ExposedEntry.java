@@ -5,7 +5,6 @@ import dev.piton.model.Decoder;
 import dev.piton.model.Encoder;
 import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.files.Directories;
-import dev.piton.workspace.files.FileStatus;
 import java.util.List;
 
 /** A file or directory with the mark {@link PathMarks#EXPOSED}, as the last full scan found it. */
@@ -44,6 +43,9 @@ public record ExposedEntry(RepositoryPath path, Inode inode) {
   }
 
   private void writeTo(Encoder encoder) {
-    encoder.writePath(path).writeSignedVarint(inode.number()).writeSignedVarint(inode.createdNanos());
+    encoder
+        .writePath(path)
+        .writeSignedVarint(inode.number())
+        .writeSignedVarint(inode.createdNanos());
   }
 }

@@ -1,8 +1,7 @@
 package dev.piton.workspace.state;
 
-import static java.util.Objects.requireNonNullElse;
-import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.piton.model.CorruptDataException;
 import dev.piton.model.Decoder;
@@ -13,6 +12,7 @@ import dev.piton.workspace.files.OpenFile;
 import java.nio.ByteBuffer;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -166,8 +166,8 @@ public final class IndexReader implements AutoCloseable {
   }
 
   /**
-   * Passes the remaining entries to {@code writer}, with {@code differences} applied in order. A new
-   * entry gets the inode from {@code inodeFinder}, or else keeps its predecessor's.
+   * Passes the remaining entries to {@code writer}, with {@code differences} applied in order. A
+   * new entry gets the inode from {@code inodeFinder}, or else keeps its predecessor's.
    */
   public void copyEntries(
       List<TreeDiff.Difference> differences,

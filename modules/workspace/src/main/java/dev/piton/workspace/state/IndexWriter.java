@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes an index: entries in path order, in blocks that start with their length, their checksum
- * and the index's generation. A block without entries ends the file. A block that has an inode
- * has the complement of the generation, so that 0.6.0 lists the index again instead of misreading it.
+ * and the index's generation. A block without entries ends the file. A block that has an inode has
+ * the complement of the generation, so that 0.6.0 lists the index again instead of misreading it.
  * Not thread-safe.
  */
 public final class IndexWriter implements AutoCloseable {
@@ -80,7 +80,9 @@ public final class IndexWriter implements AutoCloseable {
       block = ByteBuffer.allocate(2 * block.capacity() + maxEntryBytes).put(block.flip());
     }
     boolean hasSameParent = Arrays.equals(path, 0, parentLength, parent, 0, parent.length);
-    putVarint((hasSameParent ? 0 : IndexRecord.FLAG_PARENT) | (isStored(inode) ? IndexRecord.FLAG_INODE : 0));
+    putVarint(
+        (hasSameParent ? 0 : IndexRecord.FLAG_PARENT)
+            | (isStored(inode) ? IndexRecord.FLAG_INODE : 0));
     if (!hasSameParent) {
       parent = Arrays.copyOf(path, parentLength);
       putVarint(parentLength);
@@ -123,7 +125,10 @@ public final class IndexWriter implements AutoCloseable {
     ByteBuffer output =
         ByteBuffer.wrap(
             Arrays.copyOf(block.array(), block.position() + (needsTerminator ? HEADER_BYTES : 0)));
-    output.putInt(payloadBytes).putInt((int) checksum.getValue()).putLong(blockHasInode ? ~generation : generation);
+    output
+        .putInt(payloadBytes)
+        .putInt((int) checksum.getValue())
+        .putLong(blockHasInode ? ~generation : generation);
     blockHasInode = false;
     if (needsTerminator) {
       output

@@ -317,7 +317,8 @@ public final class LockedWorkspace implements AutoCloseable {
   public DirtyDirectories findDirtyDirectories(
       WorkspaceState state, @Nullable DirectoryAccess access) {
     DirtyDirectories dirty =
-        DirtyDirectories.createEmpty(getMetadata().getChildStatus(Layout.INDEX).sizeBytes()).requireInodes();
+        DirtyDirectories.createEmpty(getMetadata().getChildStatus(Layout.INDEX).sizeBytes())
+            .requireInodes();
     try (IndexReader index = reopenIndex(state)) {
       dirty.compareTree(root, index, access);
     }

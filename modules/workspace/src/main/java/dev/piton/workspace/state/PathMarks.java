@@ -103,10 +103,12 @@ public enum PathMarks {
         new Encoder().writeList(paths, (path, output) -> output.writePath(path)).toByteArray());
   }
 
-  /** Empties every list. */
+  /** Empties every list but {@link #WRITTEN_MOUNTS}, whose files no checkout can reach. */
   public static void removeAll(LockedWorkspace workspace) {
     for (PathMarks marks : values()) {
-      workspace.getMetadata().removeFile(marks.fileName);
+      if (marks != WRITTEN_MOUNTS) {
+        workspace.getMetadata().removeFile(marks.fileName);
+      }
     }
     workspace.getMetadata().removeFile(ExposedEntry.FILE_NAME);
   }

@@ -6,7 +6,9 @@ import java.util.Arrays;
 public final class StatusUpdates {
   private static final int FIELD_COUNT = 3;
 
-  /** The fingerprint, the inode number and the birth time of each entry; zeros if it has no update. */
+  /**
+   * The fingerprint, the inode number and the birth time of each entry; zeros if it has no update.
+   */
   private long[] fields = new long[0];
 
   public synchronized void addUpdate(int position, long fingerprint, Inode inode) {
@@ -26,7 +28,8 @@ public final class StatusUpdates {
   void writeRecord(int position, IndexRecord record, IndexWriter writer) {
     int offset = FIELD_COUNT * position;
     if (offset < fields.length && (fields[offset] | fields[offset + 1]) != 0) {
-      writer.appendRecord(record, fields[offset], new Inode(fields[offset + 1], fields[offset + 2]));
+      writer.appendRecord(
+          record, fields[offset], new Inode(fields[offset + 1], fields[offset + 2]));
     } else {
       writer.appendRecord(record);
     }
