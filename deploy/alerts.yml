@@ -79,6 +79,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.node }} is below its disk reserve, and refuses writes."
+      - alert: PitonGitIdsDiverged
+        expr: piton_git_diverged > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The Git ids of {{ $labels.node }} differ from the other stores', so it refuses them."
       - alert: PitonClockSkew
         expr: abs(piton_clock_skew_seconds) > 0
         for: 1m

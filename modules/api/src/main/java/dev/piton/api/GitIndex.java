@@ -20,6 +20,13 @@ public interface GitIndex {
   /** A list of objects ends with the one that brings its held content to this size. */
   int MAX_BATCH_BYTES = 1 << 20;
 
+  /** What a {@link GitObject.Missing} must prove. More may wait for more derivation. */
+  enum Absence {
+    UNCERTAIN,
+    NO_OBJECT,
+    NO_COMMIT
+  }
+
   /**
    * Returns the commit of a changeset other than genesis: a {@link GitObject.Commit}, or {@link
    * GitObject.Missing} if it was imported and is not in the archive.
@@ -32,12 +39,8 @@ public interface GitIndex {
   /** Returns the id list of each of {@code trees}, which have no shards, and belong to a commit. */
   List<GitIdList> readIdLists(List<TreeId> trees);
 
-  /**
-   * Returns the objects of a prefix of {@code ids}, at least one.
-   *
-   * @param confirmsAbsence whether {@link GitObject.Missing} must be certain
-   */
-  List<GitObject> findObjects(List<GitId> ids, boolean confirmsAbsence);
+  /** Returns the objects of a prefix of {@code ids}, at least one. */
+  List<GitObject> findObjects(List<GitId> ids, Absence absence);
 
   /** Returns the object if a cache has it in memory. It never waits. */
   default @Nullable GitObject peekObject(GitId id) {
@@ -45,11 +48,11 @@ public interface GitIndex {
   }
 
   /** As {@link #findObjects}, for all of any number of {@code ids}. */
-  default List<GitObject> findAllObjects(List<GitId> ids, boolean confirmsAbsence) {
+  default List<GitObject> findAllObjects(List<GitId> ids, Absence absence) {
     List<GitObject> objects = new ArrayList<>(ids.size());
     for (long heldBytes = 0; objects.size() < ids.size(); ) {
       int end = Math.min(ids.size(), objects.size() + MAX_BATCH_COUNT);
-      List<GitObject> batch = findObjects(ids.subList(objects.size(), end), confirmsAbsence);
+      List<GitObject> batch = findObjects(ids.subList(objects.size(), end), absence);
       heldBytes += batch.stream().mapToLong(GitObject::getHeldBytes).sum();
       RequestContext.getCurrent().holdMemory(heldBytes);
       objects.addAll(batch);

@@ -14,7 +14,10 @@ import java.util.List;
 public record GitIndexService(Repository repository) implements GitIndex {
   private record Range(long last, int count) {}
 
-  private record Lookup(List<GitId> ids, boolean confirmsAbsence) {}
+  private record Lookup(List<GitId> ids, Absence absence) {}
+
+  private static final List<Absence> ABSENCES =
+      List.of(Absence.UNCERTAIN, Absence.NO_OBJECT, Absence.NO_COMMIT);
 
   private static final Codec<GitObject> OBJECT =
       new Codec<>(GitObject::writeTo, GitObject::readFrom).toMessageCodec();
@@ -56,11 +59,11 @@ public record GitIndexService(Repository repository) implements GitIndex {
               (lookup, encoder) ->
                   encoder
                       .writeList(lookup.ids(), (id, output) -> id.writeTo(output))
-                      .writeBoolean(lookup.confirmsAbsence()),
+                      .writeVarint(ABSENCES.indexOf(lookup.absence())),
               decoder ->
                   new Lookup(
                       decoder.readList("id count", MAX_BATCH_COUNT, GitId::readFrom),
-                      decoder.readBoolean())),
+                      readAbsence(decoder))),
           OBJECT.toListCodec());
 
   /** Makes a node answer this service's calls from {@code index}. */
@@ -71,7 +74,7 @@ public record GitIndexService(Repository repository) implements GitIndex {
     registry.addHandler(READ_ID_LISTS, (_, trees) -> index.readIdLists(trees));
     registry.addHandler(
         FIND_OBJECTS,
-        (_, lookup) -> limitObjects(index.findObjects(lookup.ids(), lookup.confirmsAbsence())));
+        (_, lookup) -> limitObjects(index.findObjects(lookup.ids(), lookup.absence())));
   }
 
   /** A cache returns all that it holds, which only a response would copy. */
@@ -101,13 +104,19 @@ public record GitIndexService(Repository repository) implements GitIndex {
   }
 
   @Override
-  public List<GitObject> findObjects(List<GitId> ids, boolean confirmsAbsence) {
-    List<GitObject> objects = FIND_OBJECTS.call(repository, new Lookup(ids, confirmsAbsence));
+  public List<GitObject> findObjects(List<GitId> ids, Absence absence) {
+    List<GitObject> objects = FIND_OBJECTS.call(repository, new Lookup(ids, absence));
     Decoder.check(
         objects.isEmpty() == ids.isEmpty()
             && objects.size() <= ids.size()
             && objects.stream().map(GitObject::id).toList().equals(ids.subList(0, objects.size())),
         "a response has other Git objects than those requested");
     return objects;
+  }
+
+  private static Absence readAbsence(Decoder decoder) {
+    int code = decoder.readInt();
+    Decoder.check(code < ABSENCES.size(), "the kind of absence is unknown");
+    return ABSENCES.get(code);
   }
 }

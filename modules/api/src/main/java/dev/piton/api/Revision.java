@@ -58,7 +58,8 @@ public sealed interface Revision {
           throw e;
         }
       }
-      if (index.findObjects(List.of(id), true).getFirst() instanceof GitObject.Commit found
+      if (index.findObjects(List.of(id), GitIndex.Absence.NO_COMMIT).getFirst()
+              instanceof GitObject.Commit found
           && found.changeset() != null) {
         return found.changeset();
       }

@@ -14,6 +14,7 @@ import dev.piton.consensus.LogStatus.Role;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -23,6 +24,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicationTest {
+  /** For tests that need one leader throughout, which a stall of the process must not depose. */
+  private static final Duration STABLE_TIMEOUT = Duration.ofSeconds(3);
+
   @TempDir Path directory;
 
   @ParameterizedTest
@@ -30,6 +34,7 @@ class ReplicationTest {
   void appliesPipelinedProposalsInOrderAndKeepsThemAcrossFullRestart(int voterCount)
       throws Exception {
     try (var cluster = new RaftTestCluster(directory, voterCount)) {
+      cluster.electionTimeout = STABLE_TIMEOUT;
       RaftTestNode leader = cluster.startAll();
       List<String> expected = IntStream.range(0, 2000).mapToObj(i -> "value-" + i).toList();
       var proposals = expected.stream().map(leader::proposeValue).toList();
@@ -60,6 +65,7 @@ class ReplicationTest {
   @Test
   void reportsDefiniteFailuresAndKeepsAttachmentsLocal() throws Exception {
     try (var cluster = new RaftTestCluster(directory, 3)) {
+      cluster.electionTimeout = STABLE_TIMEOUT;
       RaftTestNode leader = cluster.startAll();
       RaftTestNode follower = cluster.listOthers(leader).getFirst();
       long term = leader.machine.leaderTerm;
@@ -105,6 +111,7 @@ class ReplicationTest {
   @Test
   void followerThatReturnsFromPartitionDoesNotDeposeLeader() throws Exception {
     try (var cluster = new RaftTestCluster(directory, 3)) {
+      cluster.electionTimeout = STABLE_TIMEOUT;
       RaftTestNode leader = cluster.startAll();
       long term = leader.machine.leaderTerm;
       RaftTestNode follower = cluster.listOthers(leader).getFirst();
@@ -113,7 +120,7 @@ class ReplicationTest {
         cluster.isolateNode(follower);
         waitUntil("an election timeout", () -> follower.log.getLeaderId().isEmpty());
         cluster.getLink(follower, leader).stalled = false;
-        Thread.sleep(RaftTestCluster.ELECTION_TIMEOUT);
+        Thread.sleep(STABLE_TIMEOUT);
         cluster.healPartitions();
       }
 

@@ -18,7 +18,7 @@ public final class HeapSizes {
 
   /** One character outside Latin-1 makes every character of a string take two bytes. */
   public static long estimateTextBytes(String text) {
-    for (int index = 0; index < text.length(); index++) {
+    for (int index = Utf8.isLongAscii(text) ? text.length() : 0; index < text.length(); index++) {
       if (text.charAt(index) > 0xff) {
         return TEXT_OVERHEAD_BYTES + 2L * text.length();
       }

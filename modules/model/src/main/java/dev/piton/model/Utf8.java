@@ -1,5 +1,8 @@
 package dev.piton.model;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.Comparator;
 
 /** Properties of a string's UTF-8 encoding, computed without encoding it. */
@@ -7,7 +10,17 @@ public final class Utf8 {
   /** The order of the encoded bytes. */
   public static final Comparator<String> ORDER = Utf8::compare;
 
+  /** From this length, the JDK's vectorized operations are faster than a loop over units. */
+  private static final int BLOCK_LENGTH = 128;
+
   private Utf8() {}
+
+  /** Returns false for a short text, and for one so long that two copies of it would matter. */
+  static boolean isLongAscii(String text) {
+    return text.length() >= BLOCK_LENGTH
+        && text.length() <= Limits.MAX_PATH_BYTES
+        && new String(text.getBytes(UTF_8), ISO_8859_1).equals(text);
+  }
 
   /**
    * Returns the encoded length; throws INVALID_REQUEST for an unpaired surrogate, which has no
@@ -15,6 +28,9 @@ public final class Utf8 {
    */
   public static int countBytes(String parameter, String text) {
     int byteCount = text.length();
+    if (isLongAscii(text)) {
+      return byteCount;
+    }
     for (int index = 0; index < text.length(); index++) {
       char unit = text.charAt(index);
       if (unit < 0x80) {
@@ -43,7 +59,12 @@ public final class Utf8 {
   /** As {@link #compare}, for {@code left} from {@code start} to {@code end}, exclusive. */
   static int compareRange(String left, int start, int end, String right) {
     int commonLength = Math.min(end - start, right.length());
-    for (int index = 0; index < commonLength; index++) {
+    int index = 0;
+    while (commonLength - index >= BLOCK_LENGTH
+        && left.regionMatches(start + index, right, index, BLOCK_LENGTH)) {
+      index += BLOCK_LENGTH;
+    }
+    for (; index < commonLength; index++) {
       char leftUnit = left.charAt(start + index);
       char rightUnit = right.charAt(index);
       if (leftUnit != rightUnit) {

@@ -55,7 +55,8 @@ record RepositoryBases(Repository repository, GitIndex index) implements PushedS
   @Override
   public @Nullable PushBase findBase(List<GitId> ids, List<PushedStack.Commit> commits) {
     List<GitObject> objects =
-        RequestContext.getCurrent().computeWithMemory(() -> index.findAllObjects(ids, true));
+        RequestContext.getCurrent()
+            .computeWithMemory(() -> index.findAllObjects(ids, GitIndex.Absence.NO_COMMIT));
     for (int position = 0; position < ids.size(); position++) {
       GitObject object = objects.get(position);
       if (object instanceof GitObject.Missing && position < commits.size()) {

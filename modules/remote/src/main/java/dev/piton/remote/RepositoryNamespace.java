@@ -102,7 +102,7 @@ final class RepositoryNamespace implements Namespace {
     RequestContext.getCurrent().addParsedBytes((long) WANT_HEAP_BYTES * ids.size());
     List<CommitNode> commits = new ArrayList<>();
     List<GitObject> others = new ArrayList<>();
-    for (GitObject found : index.findAllObjects(ids, true)) {
+    for (GitObject found : index.findAllObjects(ids, GitIndex.Absence.NO_OBJECT)) {
       GitObject object = found instanceof GitObject.Missing ? awaitImported(found.id()) : found;
       if (object instanceof GitObject.Commit commit) {
         RequestContext.getCurrent().addParsedBytes(commit.getHeldBytes());
@@ -155,7 +155,9 @@ final class RepositoryNamespace implements Namespace {
     }
     try {
       List<GitId> newest = haves.subList(0, Math.min(haves.size(), GitIndex.MAX_BATCH_COUNT));
-      return newest.isEmpty() ? List.of() : parseCommits(index.findAllObjects(newest, false));
+      return newest.isEmpty()
+          ? List.of()
+          : parseCommits(index.findAllObjects(newest, GitIndex.Absence.UNCERTAIN));
     } catch (PitonException e) {
       if (!e.getCode().isTransient()) {
         throw e;
@@ -168,7 +170,7 @@ final class RepositoryNamespace implements Namespace {
 
   @Override
   public List<CommitNode> findCommits(List<GitId> ids) {
-    return parseCommits(index.findAllObjects(ids, true));
+    return parseCommits(index.findAllObjects(ids, GitIndex.Absence.NO_COMMIT));
   }
 
   private static List<CommitNode> parseCommits(List<GitObject> objects) {

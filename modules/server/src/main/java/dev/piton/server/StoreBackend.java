@@ -184,6 +184,10 @@ final class StoreBackend implements Backend {
         "The sequence through which Git ids are derived",
         () -> status.readStoreStatus().gitSequence());
     meters.addGauge(
+        "git.diverged",
+        "1 while the store refuses Git ids, because they differ from those of other stores",
+        () -> status.readStoreStatus().hasDivergedGitIds() ? 1 : 0);
+    meters.addGauge(
         "cluster.version",
         "The replicated version, which gates new entry types and formats",
         () -> status.readStoreStatus().clusterVersion());

@@ -5,6 +5,8 @@ import dev.piton.api.Deadline;
 import dev.piton.api.Repository;
 import dev.piton.api.git.CommitDerivation;
 import dev.piton.api.git.GitRecords;
+import dev.piton.api.git.GitTreeEditor;
+import dev.piton.api.git.MainDerivation;
 import dev.piton.model.PitonException;
 import dev.piton.store.replication.AppliedTips;
 import dev.piton.store.replication.LogClient;
@@ -13,6 +15,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
@@ -32,7 +35,12 @@ final class GitFollower implements AutoCloseable {
   /** How long a backlog of main or of drafts runs before the other gets its turn. */
   private static final Duration MAIN_TURN = Duration.ofMillis(500);
 
-  private static final Duration DRAFT_TURN = Duration.ofMillis(5);
+  /** The same for the drafts, and for the trees that a backlog of main has left unrecorded. */
+  private static final Duration SHORT_TURN = Duration.ofMillis(5);
+
+  /** How long those trees yield to lands after such a backlog, unless a request needs them. */
+  private static final Duration TREE_PAUSE = Duration.ofSeconds(1);
+
   private static final Duration FLUSH_INTERVAL = Duration.ofMillis(5);
 
   private final GitTable table;
@@ -48,6 +56,10 @@ final class GitFollower implements AutoCloseable {
 
   private volatile CompletableFuture<Void> nextProgress = new CompletableFuture<>();
   private volatile long derivedSequence;
+  private volatile boolean isInconsistent;
+  private final AtomicInteger treeWaiterCount = new AtomicInteger();
+  private final GitTreeEditor editor = new GitTreeEditor(Runtime.getRuntime().maxMemory() / 32);
+  private Deadline treeResumeTime = Deadline.after(Duration.ZERO);
   private Deadline draftRetryTime = Deadline.after(Duration.ZERO);
 
   GitFollower(GitTable table, AppliedTips tips, LogClient logClient, Repository repository) {
@@ -76,6 +88,21 @@ final class GitFollower implements AutoCloseable {
     }
   }
 
+  /** Returns whether the trees of main were recorded through {@code sequence} in time. */
+  boolean awaitTrees(long sequence, Deadline deadline) {
+    treeWaiterCount.incrementAndGet();
+    try {
+      return awaitProgress(() -> table.openRecords().readTreeWatermark() >= sequence, deadline);
+    } finally {
+      treeWaiterCount.decrementAndGet();
+    }
+  }
+
+  /** Returns whether the two derivations of a root have given different ids. */
+  boolean isInconsistent() {
+    return isInconsistent;
+  }
+
   private void runLoop() {
     while (!thread.isInterrupted()) {
       try {
@@ -84,7 +111,8 @@ final class GitFollower implements AutoCloseable {
           continue;
         }
         deriveMain();
-        if (!deriveDrafts()) {
+        boolean hasTreeBacklog = indexTrees();
+        if (!deriveDrafts() && !hasTreeBacklog) {
           tips.awaitTip(derivedSequence, Deadline.after(DRAFT_POLL_INTERVAL));
         }
       } catch (RuntimeException e) {
@@ -97,11 +125,14 @@ final class GitFollower implements AutoCloseable {
   /** A snapshot or an anchor changes the watermark, so each turn reads it again. */
   private void deriveMain() {
     GitRecords records = table.openRecords();
-    CommitDerivation derivation = new CommitDerivation(repository, records);
+    MainDerivation derivation = new MainDerivation(repository, records, editor, hashThreads);
+    if (tips.getTip().sequence() - records.readMainWatermark() > MainDerivation.MAX_SHORT_BACKLOG) {
+      treeResumeTime = Deadline.after(TREE_PAUSE);
+    }
     Deadline turnEnd = Deadline.after(MAIN_TURN);
     Deadline flushTime = Deadline.after(FLUSH_INTERVAL);
     while (records.readMainWatermark() < tips.getTip().sequence() && !turnEnd.isExpired()) {
-      derivation.deriveNextSequence(hashThreads);
+      derivation.deriveNextCommits(tips.getTip().sequence());
       if (flushTime.isExpired()) {
         publishProgress(records);
         flushTime = Deadline.after(FLUSH_INTERVAL);
@@ -110,13 +141,38 @@ final class GitFollower implements AutoCloseable {
     publishProgress(records);
   }
 
+  /** Returns whether it should be called again at once. */
+  private boolean indexTrees() {
+    if (!treeResumeTime.isExpired() && treeWaiterCount.get() == 0) {
+      return false;
+    }
+    GitRecords records = table.openRecords();
+    MainDerivation derivation = new MainDerivation(repository, records, editor, hashThreads);
+    long lastSequence = records.readMainWatermark();
+    Deadline turnEnd = Deadline.after(SHORT_TURN);
+    boolean isConsistent = true;
+    while (isConsistent && records.readTreeWatermark() < lastSequence) {
+      isConsistent = derivation.indexNextTrees();
+      if (turnEnd.isExpired()) {
+        break;
+      }
+    }
+    if (!isConsistent && !isInconsistent) {
+      LOGGER.error(
+          "two derivations of the Git tree of sequence={} differ", records.readTreeWatermark() + 1);
+    }
+    isInconsistent = !isConsistent;
+    publishProgress(records);
+    return isConsistent && records.readTreeWatermark() < lastSequence;
+  }
+
   /** Returns whether a backlog remains. A failure does not delay main. */
   private boolean deriveDrafts() {
     if (!draftRetryTime.isExpired()) {
       return false;
     }
     GitRecords records = table.openRecords();
-    Deadline turnEnd = Deadline.after(DRAFT_TURN);
+    Deadline turnEnd = Deadline.after(SHORT_TURN);
     try {
       while (!turnEnd.isExpired()) {
         GitTable.StoredDraft draft = table.findDraftAfter(records.readDraftWatermark());

@@ -9,6 +9,7 @@ import dev.piton.api.git.GitArchive;
 import dev.piton.api.git.GitRecords;
 import dev.piton.api.git.ReplicaGitIndex;
 import dev.piton.model.Codec;
+import dev.piton.model.PitonException;
 import dev.piton.store.entry.ArchiveGitObjectsCommand;
 import dev.piton.store.entry.SealGitIdsCommand;
 import dev.piton.store.entry.StoreCommand;
@@ -19,7 +20,12 @@ import dev.piton.store.storage.Storage;
 import java.util.List;
 
 /** What the Git index needs of a store. Thread-safe. */
-record GitReplica(Storage storage, LogClient logClient, LeaderRouter router, GitFollower follower)
+record GitReplica(
+    Storage storage,
+    LogClient logClient,
+    LeaderRouter router,
+    GitFollower follower,
+    GitIdComparison comparison)
     implements ReplicaGitIndex.Replica {
   /** Not a write in the sense of a token's scope: the first read of a commit id causes it. */
   private static final ServiceMethod<Boolean, Boolean> SEAL_IDS =
@@ -37,7 +43,15 @@ record GitReplica(Storage storage, LogClient logClient, LeaderRouter router, Git
   @Override
   public GitRecords openRecords() {
     logClient.requireClusterVersion(ClusterVersion.V7, "a Git id");
+    if (isDiverged()) {
+      throw PitonException.unavailable(
+          "this store's Git ids are not confirmed, and differ from another derivation; see its log");
+    }
     return storage.getGit().openRecords();
+  }
+
+  boolean isDiverged() {
+    return comparison.isDiverged() || follower.isInconsistent();
   }
 
   @Override
@@ -48,6 +62,11 @@ record GitReplica(Storage storage, LogClient logClient, LeaderRouter router, Git
   @Override
   public boolean awaitMain(long sequence, Deadline deadline) {
     return follower.awaitProgress(() -> openRecords().readMainWatermark() >= sequence, deadline);
+  }
+
+  @Override
+  public boolean awaitTrees(long sequence, Deadline deadline) {
+    return follower.awaitTrees(sequence, deadline);
   }
 
   @Override

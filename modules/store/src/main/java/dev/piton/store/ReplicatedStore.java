@@ -86,6 +86,7 @@ final class ReplicatedStore implements Store {
   private final QueryLimiter blameLimiter;
   private final BlameFollower blameFollower;
   private final GitFollower gitFollower;
+  private final GitReplica gitReplica;
   private final ReplicaGitIndex gitIndex;
   private final UploadCollector uploadCollector;
   private final StaleDraftRepair draftRepair;
@@ -130,7 +131,10 @@ final class ReplicatedStore implements Store {
             RestoreService.READ_SHARED_SEQUENCE,
             (_, _) -> storage.getMain().findRestoredSequence().orElse(Long.MAX_VALUE));
     gitFollower = new GitFollower(storage.getGit(), machine.getTips(), logClient, replica);
-    GitReplica gitReplica = new GitReplica(storage, logClient, router, gitFollower);
+    GitIdComparison gitComparison =
+        new GitIdComparison(options.nodeId(), storage, gitFollower, log, peers);
+    gitComparison.addHandlers(services.getRegistry());
+    gitReplica = new GitReplica(storage, logClient, router, gitFollower, gitComparison);
     gitReplica.addHandlers(services.getRegistry());
     gitIndex = new ReplicaGitIndex(replica, gitReplica);
     gitIndex.addHandlers(services.getRegistry());
@@ -371,6 +375,7 @@ final class ReplicatedStore implements Store {
         sequence,
         Math.min(blameFollower.getDerivedSequence(), sequence),
         gitFollower.getDerivedSequence(),
+        gitReplica.isDiverged(),
         admission.getWriteCount(),
         counters.batches.sum(),
         counters.compareAndSwaps.sum(),
@@ -399,6 +404,7 @@ final class ReplicatedStore implements Store {
     uploadCollector.close();
     draftRepair.close();
     blameFollower.close();
+    gitReplica.comparison().close();
     gitFollower.close();
     lander.close();
     log.close();

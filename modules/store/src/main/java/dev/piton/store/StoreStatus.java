@@ -7,6 +7,7 @@ package dev.piton.store;
  * @param sequence the sequence of the last applied changeset
  * @param blameSequence the sequence through which blame has been derived in the background
  * @param gitSequence the same for Git ids
+ * @param hasDivergedGitIds whether it refuses to serve its Git ids
  * @param queueDepth the lands that are waiting for the sequencer or for their commit
  * @param batchCount the batches that moved main on this replica
  * @param compareAndSwapCount the applied batches, including those whose expected tip was stale
@@ -23,6 +24,7 @@ public record StoreStatus(
     long sequence,
     long blameSequence,
     long gitSequence,
+    boolean hasDivergedGitIds,
     int queueDepth,
     long batchCount,
     long compareAndSwapCount,

@@ -42,6 +42,8 @@ final class FakeCluster implements AutoCloseable {
   private long term = 1;
   private boolean isHoldingProposals;
 
+  private volatile List<Voter> voters = List.of();
+
   FakeCluster(Path directory, int storeCount) throws IOException {
     this(directory, storeCount, 0);
   }
@@ -101,6 +103,11 @@ final class FakeCluster implements AutoCloseable {
   /** The release 0 means that the voter has not responded. */
   void setLastVoterRelease(int release) {
     lastVoterRelease = release;
+  }
+
+  /** Makes the stores name each other as voters, so that they compare their Git ids. */
+  void reportVoters() {
+    voters = replicas.stream().map(replica -> new Voter("" + replica.index, "host", 1)).toList();
   }
 
   synchronized void holdProposals() {
@@ -278,7 +285,7 @@ final class FakeCluster implements AutoCloseable {
           0,
           0,
           0,
-          List.of(),
+          voters,
           List.of(),
           0L,
           0,

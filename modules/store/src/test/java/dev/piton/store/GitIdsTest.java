@@ -15,6 +15,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piton.api.Caller;
 import dev.piton.api.FileEdit;
+import dev.piton.api.GitIndex;
 import dev.piton.api.GitObject;
 import dev.piton.api.Revision;
 import dev.piton.api.Scope;
@@ -26,6 +27,8 @@ import dev.piton.model.RepositoryPath;
 import dev.piton.model.git.GitCommitHeader;
 import dev.piton.model.git.GitId;
 import dev.piton.model.git.GitType;
+import dev.piton.store.storage.GitDamage;
+import dev.piton.store.storage.Storage;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -137,6 +140,46 @@ class GitIdsTest extends ClusterTestBase {
     assertThat(findObject(2, id)).isEqualTo(new GitObject.Stored(id, GitType.BLOB, blob));
   }
 
+  @Test
+  void storeWhoseIdsDifferRefusesThemAndTheMajorityServes() throws IOException {
+    landOnTip(store, writeText("a", "1"));
+    waitUntil(() -> cluster.getStore(2).getStatus().gitSequence() == 1);
+    cluster.stopStore(2);
+    try (Storage storage = Storage.open(cluster.getDataDirectory(2), _ -> {})) {
+      GitDamage.alterCommitIds(storage);
+    }
+    cluster.startStore(2);
+    ChangesetId landed = landOnTip(store, writeText("a", "2"));
+    GitId id = readId(0, landed);
+    assertThat(readId(1, landed)).isEqualTo(id);
+    assertThat(readId(2, landed)).isNotEqualTo(id);
+
+    cluster.reportVoters();
+
+    waitUntil(() ->
+        IntStream.range(0, 3)
+            .allMatch(
+                index -> cluster.getStore(index).getStatus().hasDivergedGitIds() == (index == 2)));
+    assertFailsWith(ErrorCode.UNAVAILABLE, () -> readId(2, landed));
+    assertThat(Lands.readFileAtMain(cluster.getStore(2), "a")).isNotNull();
+  }
+
+  @Test
+  void treeOfABacklogIsFoundByItsIdOnAnotherStore() {
+    cluster.setLastVoterRelease(6);
+    List<ChangesetId> lands =
+        IntStream.range(0, 100)
+            .mapToObj(index -> landOnTip(store, writeText("d/a", "v" + index)))
+            .toList();
+    cluster.setLastVoterRelease(7);
+
+    var commit = (GitObject.Commit) store.getGitIndex().readCommit(lands.get(50));
+    GitId tree = GitCommitHeader.parse(commit.content()).tree();
+
+    assertThat(findObject(1, tree))
+        .isEqualTo(new GitObject.Directory(tree, store.readChangeset(lands.get(50)).root()));
+  }
+
   private void setAnchor(GitId id) {
     BlobRef ids = store.findBlob(uploadBlob(store, id.toBytes()));
     GitArchive.SET_ANCHOR.call(store, ADMIN, new GitArchive.Anchor(1, ids));
@@ -147,6 +190,10 @@ class GitIdsTest extends ClusterTestBase {
   }
 
   private GitObject findObject(int storeIndex, GitId id) {
-    return cluster.getStore(storeIndex).getGitIndex().findObjects(List.of(id), true).getFirst();
+    return cluster
+        .getStore(storeIndex)
+        .getGitIndex()
+        .findObjects(List.of(id), GitIndex.Absence.NO_OBJECT)
+        .getFirst();
   }
 }

@@ -5,6 +5,8 @@ import dev.piton.api.Repository;
 import dev.piton.api.git.CommitDerivation;
 import dev.piton.api.git.GitArchive;
 import dev.piton.api.git.GitRecords;
+import dev.piton.api.git.GitTreeEditor;
+import dev.piton.api.git.MainDerivation;
 import dev.piton.api.git.ReplicaGitIndex;
 import dev.piton.model.ChangesetId;
 import java.nio.ByteBuffer;
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class InMemoryGitReplica implements ReplicaGitIndex.Replica, GitRecords.Table {
   private final Repository repository;
   private final Supplier<List<ChangesetId>> drafts;
+  private final GitTreeEditor editor = new GitTreeEditor(1 << 20);
   private final Map<ByteBuffer, byte[]> values = new ConcurrentHashMap<>();
 
   InMemoryGitReplica(Repository repository, Supplier<List<ChangesetId>> drafts) {
@@ -51,9 +54,23 @@ final class InMemoryGitReplica implements ReplicaGitIndex.Replica, GitRecords.Ta
   @Override
   public synchronized boolean awaitMain(long sequence, Deadline deadline) {
     GitRecords records = openRecords();
-    CommitDerivation derivation = new CommitDerivation(repository, records);
+    MainDerivation derivation = new MainDerivation(repository, records, editor, Runnable::run);
     while (records.readMainWatermark() < sequence) {
-      derivation.deriveNextSequence(Runnable::run);
+      derivation.deriveNextCommits(sequence);
+    }
+    records.flush();
+    return true;
+  }
+
+  @Override
+  public synchronized boolean awaitTrees(long sequence, Deadline deadline) {
+    awaitMain(sequence, deadline);
+    GitRecords records = openRecords();
+    MainDerivation derivation = new MainDerivation(repository, records, editor, Runnable::run);
+    while (records.readTreeWatermark() < sequence) {
+      if (!derivation.indexNextTrees()) {
+        throw new IllegalStateException("two derivations of a root differ");
+      }
     }
     records.flush();
     return true;

@@ -5,23 +5,15 @@ import static java.util.Objects.requireNonNull;
 import dev.piton.api.Blobs;
 import dev.piton.api.GitObject;
 import dev.piton.api.Repository;
-import dev.piton.model.BlobRef;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Description;
-import dev.piton.model.FileChange;
-import dev.piton.model.TreeValue;
 import dev.piton.model.git.ChangesetTrailer;
 import dev.piton.model.git.GitId;
 import dev.piton.model.git.GitMapping;
 import dev.piton.model.git.GitType;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
-import java.util.Iterator;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,9 +30,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Not thread-safe. Several instances may run at once, since they write equal records.
  */
 public final class CommitDerivation {
-  private static final int GROUP_FILE_COUNT = 256;
-  private static final int MAX_PENDING_GROUP_COUNT = 16;
-
   private final Repository repository;
   private final GitRecords records;
   private byte @Nullable [] anchorIds;
@@ -49,23 +38,6 @@ public final class CommitDerivation {
   public CommitDerivation(Repository repository, GitRecords records) {
     this.repository = repository;
     this.records = records;
-  }
-
-  /**
-   * Derives the sequence after the watermark, and moves that. The caller flushes the records.
-   *
-   * @param executor hashes the files of a large changeset
-   */
-  public void deriveNextSequence(Executor executor) {
-    long sequence = records.readMainWatermark() + 1;
-    ChangesetId id = repository.resolveSequence(sequence);
-    Changeset changeset = repository.readChangeset(id);
-    if (changeset.files().getFileCount() > GROUP_FILE_COUNT
-        && records.findTreeId(changeset.root()) == null) {
-      deriveBlobs(changeset, executor);
-    }
-    deriveCommit(id, changeset);
-    records.setMainWatermark(sequence);
   }
 
   /**
@@ -83,21 +55,20 @@ public final class CommitDerivation {
       stack.push(id);
       id = requireNonNull(changeset.parent());
     }
-    stack.forEach(id -> deriveCommit(id, repository.readChangeset(id)));
+    for (ChangesetId id : stack) {
+      Changeset changeset = repository.readChangeset(id);
+      addCommit(id, changeset, new TreeDerivation(repository, records).deriveRoot(changeset));
+    }
     records.flush();
     return 0;
   }
 
-  private void deriveCommit(ChangesetId id, Changeset changeset) {
+  /** Derives the commit whose root has the id {@code tree}. Its parent must be derived. */
+  void addCommit(ChangesetId id, Changeset changeset, GitId tree) {
     ChangesetId parentId = requireNonNull(changeset.parent());
     GitRecords.Commit parent =
         parentId.equals(Changeset.GENESIS_ID) ? null : requireNonNull(records.findCommit(parentId));
     GitId parentCommit = parent == null ? null : parent.id();
-    GitId tree =
-        new TreeDerivation(repository, records)
-            .deriveDirectory(
-                changeset.root(),
-                parent == null ? null : repository.readChangeset(parentId).root());
     Description description = changeset.description();
     GitId imported =
         description.gitCommit() == null || changeset.isDraft()
@@ -156,30 +127,5 @@ public final class CommitDerivation {
         GitId.fromBytes(
             anchorIds, Math.toIntExact((sequence - anchor.firstSequence()) * GitId.SIZE_BYTES));
     return id.equals(GitId.ZERO) ? null : id;
-  }
-
-  /** Only saves time: the walk of the trees derives whatever this leaves out, and reports why. */
-  private void deriveBlobs(Changeset changeset, Executor executor) {
-    Deque<CompletableFuture<?>> groups = new ArrayDeque<>();
-    Iterator<FileChange> files = changeset.files().iterateFiles(repository::readObject);
-    while (files.hasNext() && !Thread.currentThread().isInterrupted()) {
-      List<BlobRef> blobs = new ArrayList<>();
-      while (files.hasNext() && blobs.size() < GROUP_FILE_COUNT) {
-        if (files.next().value() instanceof TreeValue.File file) {
-          blobs.add(file.blob());
-        }
-      }
-      GitRecords buffer = records.createBuffer();
-      Runnable task =
-          () -> {
-            blobs.forEach(new TreeDerivation(repository, buffer)::deriveBlob);
-            buffer.flush();
-          };
-      groups.add(CompletableFuture.runAsync(task, executor).handle((_, _) -> true));
-      if (groups.size() > MAX_PENDING_GROUP_COUNT) {
-        groups.removeFirst().join();
-      }
-    }
-    groups.forEach(CompletableFuture::join);
   }
 }

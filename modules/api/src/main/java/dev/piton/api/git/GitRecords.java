@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * start with a capital letter are replicated, and the others derived. Not thread-safe.
  *
  * <p>Invariant: a record is written no earlier than those of everything that its object refers to.
+ * The exception is the trees of a commit after {@link #readTreeWatermark}.
  */
 public final class GitRecords {
   /** One state of a key-value store. Thread-safe. */
@@ -170,7 +171,26 @@ public final class GitRecords {
         });
   }
 
-  /** Returns the sequence through which main is derived. */
+  /** Returns the sequence through which main's trees are recorded too. */
+  public long readTreeWatermark() {
+    return readNumber('v');
+  }
+
+  void setTreeWatermark(long sequence) {
+    addValue(encodeKey('v', generation), encoder -> encoder.writeVarint(sequence));
+  }
+
+  /** Returns text that is equal on all replicas with the same anchor, or null if not derived. */
+  public @Nullable String findFingerprint(ChangesetId changeset) {
+    Commit commit = findCommit(changeset);
+    return commit == null ? null : "commit=" + commit.id() + " tree=" + commit.tree();
+  }
+
+  public boolean hasAnchor() {
+    return findAnchor() != null;
+  }
+
+  /** Returns the sequence through which main's commits and blobs are derived. */
   public long readMainWatermark() {
     return readNumber('w');
   }

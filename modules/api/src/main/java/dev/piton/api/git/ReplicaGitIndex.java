@@ -43,6 +43,9 @@ public final class ReplicaGitIndex implements GitIndex {
     /** Returns whether main was derived through {@code sequence} in time. */
     boolean awaitMain(long sequence, Deadline deadline);
 
+    /** As {@link #awaitMain}, for the records of its trees too. */
+    boolean awaitTrees(long sequence, Deadline deadline);
+
     long getAppliedSequence();
 
     /** Returns whether every draft that this replica has applied was derived in time. */
@@ -119,43 +122,68 @@ public final class ReplicaGitIndex implements GitIndex {
   public List<GitIdList> readIdLists(List<TreeId> trees) {
     List<GitIdList> lists =
         readConfirmingAbsence(
-            records -> trees.stream().map(records::findIdList).takeWhile(Objects::nonNull).toList(),
-            found -> found.size() == trees.size());
+            records -> findIdLists(records, trees), found -> found.size() == trees.size(), false);
     if (lists.size() < trees.size()) {
       throw PitonException.notFound(trees.get(lists.size()).describe() + " has no id list");
     }
     return lists;
   }
 
+  /** The trees that a backlog has left without records are derived on demand. */
+  private List<GitIdList> findIdLists(GitRecords records, List<TreeId> trees) {
+    // In this order, so that an equal pair held at some moment.
+    if (records.readTreeWatermark() >= records.readMainWatermark()) {
+      return trees.stream().map(records::findIdList).takeWhile(Objects::nonNull).toList();
+    }
+    try {
+      return trees.stream().map(new TreeDerivation(repository, records)::deriveIdList).toList();
+    } finally {
+      records.flush();
+    }
+  }
+
   @Override
-  public List<GitObject> findObjects(List<GitId> ids, boolean confirmsAbsence) {
+  public List<GitObject> findObjects(List<GitId> ids, Absence absence) {
     boolean isSealed = replica.openRecords().findSeal() != null;
     List<GitObject> objects =
         readConfirmingAbsence(
             records -> collectObjects(ids.size(), index -> findObject(records, ids.get(index))),
             found ->
-                !confirmsAbsence || found.stream().noneMatch(GitObject.Missing.class::isInstance));
+                absence == Absence.UNCERTAIN
+                    || found.stream().noneMatch(GitObject.Missing.class::isInstance),
+            absence == Absence.NO_OBJECT);
     if (isSealed || objects.stream().noneMatch(GitObject.Commit.class::isInstance)) {
       return objects;
     }
     ensureSealed();
-    return findObjects(ids, confirmsAbsence);
+    return findObjects(ids, absence);
   }
 
   /** Another store may have named what this one has yet to derive: on main, or in a draft. */
-  private <T> T readConfirmingAbsence(Function<GitRecords, T> read, Predicate<T> isComplete) {
+  private <T> T readConfirmingAbsence(
+      Function<GitRecords, T> read, Predicate<T> isComplete, boolean needsTrees) {
     T result = read.apply(replica.openRecords());
     if (isComplete.test(result)) {
       return result;
     }
     replica.awaitWrites();
-    awaitMain(replica.getAppliedSequence());
+    long sequence = replica.getAppliedSequence();
+    awaitMain(sequence);
     result = read.apply(replica.openRecords());
     if (isComplete.test(result)) {
       return result;
     }
     if (!replica.awaitDrafts(RequestContext.getCurrent().getDeadline())) {
       throw PitonException.unavailable("the store is still deriving the Git ids of drafts");
+    }
+    result = read.apply(replica.openRecords());
+    if (!needsTrees || isComplete.test(result)) {
+      return result;
+    }
+    if (!replica.awaitTrees(sequence, RequestContext.getCurrent().getDeadline())) {
+      throw PitonException.unavailable(
+          "the store is still indexing Git trees, and has reached sequence="
+              + replica.openRecords().readTreeWatermark());
     }
     return read.apply(replica.openRecords());
   }
@@ -218,7 +246,7 @@ public final class ReplicaGitIndex implements GitIndex {
 
   private Optional<List<GitId>> listMissing(GitArchive.Query query) {
     replica.awaitWrites();
-    if (!replica.awaitMain(query.throughSequence(), Deadline.after(POLL_TIMEOUT))) {
+    if (!replica.awaitTrees(query.throughSequence(), Deadline.after(POLL_TIMEOUT))) {
       return Optional.empty();
     }
     GitRecords records = replica.openRecords();

@@ -8,6 +8,7 @@ import dev.piton.api.GitObject;
 import dev.piton.api.Repository;
 import dev.piton.api.RequestContext;
 import dev.piton.model.BlobRef;
+import dev.piton.model.Changeset;
 import dev.piton.model.GitCommitId;
 import dev.piton.model.GitContentRule;
 import dev.piton.model.PitonException;
@@ -48,9 +49,55 @@ record TreeDerivation(Repository repository, GitRecords records) {
     }
   }
 
+  GitId deriveRoot(Changeset changeset) {
+    return deriveDirectory(
+        changeset.root(), repository.readChangeset(requireNonNull(changeset.parent())).root());
+  }
+
+  /** Returns the entries of the directory {@code id}, and derives whatever they lack. */
+  List<GitTreeEntry> readEntries(TreeId id) {
+    Map<TreeId, Tree> objects = new LinkedHashMap<>();
+    addShards(id, objects);
+    List<GitTreeEntry> entries = new ArrayList<>();
+    objects.forEach((shardId, tree) -> {
+      if (!tree.hasShards()) {
+        GitTreeEntry.addEntries(tree, deriveIdList(shardId), entries);
+      }
+    });
+    return entries;
+  }
+
+  /** Returns the list of a tree without shards, which may itself be a shard. */
+  GitIdList deriveIdList(TreeId id) {
+    GitIdList list = records.findIdList(id);
+    if (list != null) {
+      return list;
+    }
+    Tree tree = readTree(id);
+    if (tree.hasShards()) {
+      throw PitonException.notFound(id.describe() + " has shards, and so no id list");
+    }
+    for (Tree.Member entry : tree.members()) {
+      if (entry.value() instanceof TreeValue.Directory child) {
+        deriveDirectory(child.id(), null);
+      }
+    }
+    return deriveIdList(id, tree, Map.of());
+  }
+
+  /** Returns the entry of a {@code value} that is not a directory. */
+  GitTreeEntry deriveFile(String name, TreeValue value) {
+    return GitTreeEntry.of(
+        new Tree.Entry(name, value), deriveValue(value, null), isRejected(name, value));
+  }
+
+  private boolean isRejected(String name, TreeValue value) {
+    return GitContentRule.findViolation(name, value, repository::readObject) != null;
+  }
+
   /**
-   * {@code base} is a derived directory with similar entries, which only saves reads. A path may
-   * have 2,048 components, so the walk has its own stack.
+   * {@code base} is a directory with similar entries, which only saves reads. A path may have 2,048
+   * components, so the walk has its own stack.
    */
   GitId deriveDirectory(TreeId id, @Nullable TreeId base) {
     Deque<Frame> stack = new ArrayDeque<>(List.of(new Frame(id, base)));
@@ -134,7 +181,7 @@ record TreeDerivation(Repository repository, GitRecords records) {
     List<Integer> rejectedIndexes = new ArrayList<>();
     for (Tree.Member entry : tree.members()) {
       String name = entry.firstName();
-      if (GitContentRule.findViolation(name, entry.value(), repository::readObject) != null) {
+      if (isRejected(name, entry.value())) {
         rejectedIndexes.add(ids.size());
       }
       ids.add(deriveValue(entry.value(), baseEntries.get(name)));
@@ -187,9 +234,8 @@ record TreeDerivation(Repository repository, GitRecords records) {
       Tree.Member member = tree.members().get(index);
       if (member instanceof Tree.Shard shard) {
         addBaseEntries(shard.value().id(), newObjects, entries);
-      } else {
-        entries.put(
-            member.firstName(), new BaseEntry(member.value(), requireNonNull(list).getId(index)));
+      } else if (list != null) {
+        entries.put(member.firstName(), new BaseEntry(member.value(), list.getId(index)));
       }
     }
   }

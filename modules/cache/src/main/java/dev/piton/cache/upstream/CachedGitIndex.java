@@ -72,9 +72,9 @@ public final class CachedGitIndex implements GitIndex {
   }
 
   @Override
-  public List<GitObject> findObjects(List<GitId> ids, boolean confirmsAbsence) {
+  public List<GitObject> findObjects(List<GitId> ids, Absence absence) {
     return objects.getResults(
-        ids, misses -> loadObjects(index -> index.findObjects(misses, confirmsAbsence)));
+        ids, misses -> loadObjects(index -> index.findObjects(misses, absence)));
   }
 
   @Override

@@ -34,13 +34,25 @@ public record GitTreeEntry(byte[] name, FileMode mode, GitId id, Tree.@Nullable 
     Decoder.check(ids.getIdCount() == members.size(), "an id list does not match its tree");
     for (int index = 0; index < members.size(); index++) {
       Tree.Entry entry = (Tree.Entry) members.get(index);
-      FileMode mode = GitMapping.getMode(entry.value());
-      // A directory of the same name is rejected too, so it has the substitute's spelling.
-      FileMode nameMode = ids.rejectedIndexes().contains(index) ? FileMode.DIRECTORY : mode;
-      entries.add(
-          new GitTreeEntry(
-              GitMapping.formatName(entry.name(), nameMode), mode, ids.getId(index), entry));
+      entries.add(of(entry, ids.getId(index), ids.rejectedIndexes().contains(index)));
     }
+  }
+
+  /** {@code isRejected} is whether Git rejects the content of {@code entry} under its name. */
+  public static GitTreeEntry of(Tree.Entry entry, GitId id, boolean isRejected) {
+    FileMode mode = GitMapping.getMode(entry.value());
+    // A directory of the same name is rejected too, so it has the substitute's spelling.
+    FileMode nameMode = isRejected ? FileMode.DIRECTORY : mode;
+    return new GitTreeEntry(GitMapping.formatName(entry.name(), nameMode), mode, id, entry);
+  }
+
+  public boolean hasNameAndModeOf(GitTreeEntry other) {
+    return mode == other.mode && Arrays.equals(name, other.name);
+  }
+
+  /** Returns the length of this entry in its tree, where it ends with the id. */
+  public int getSizeBytes() {
+    return getModePrefix().length + name.length + 1 + GitId.SIZE_BYTES;
   }
 
   /** Sorts {@code entries} as Git does, and returns the bytes of their tree. */
@@ -48,7 +60,7 @@ public record GitTreeEntry(byte[] name, FileMode mode, GitId id, Tree.@Nullable 
     entries.sort(GitTreeEntry::compareEntries);
     int sizeBytes = 0;
     for (GitTreeEntry entry : entries) {
-      sizeBytes += entry.getModePrefix().length + entry.name.length + 1 + GitId.SIZE_BYTES;
+      sizeBytes += entry.getSizeBytes();
     }
     ByteBuffer buffer = ByteBuffer.allocate(sizeBytes);
     for (GitTreeEntry entry : entries) {

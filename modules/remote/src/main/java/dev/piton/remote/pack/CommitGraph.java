@@ -83,7 +83,10 @@ final class CommitGraph {
     for (int depth = 1; depth < remainingDepth && !level.isEmpty(); depth++) {
       level =
           addCommits(
-              objects.getIndex().findAllObjects(listUnloadedParents(level), false), lastSequence);
+              objects
+                  .getIndex()
+                  .findAllObjects(listUnloadedParents(level), GitIndex.Absence.UNCERTAIN),
+              lastSequence);
     }
   }
 

@@ -92,7 +92,7 @@ public final class GitObjects {
   public List<GitObject> readReferencedObjects(List<GitId> ids) {
     Deadline deadline = Deadline.after(ARCHIVE_TIMEOUT);
     while (true) {
-      List<GitObject> objects = index.findAllObjects(ids, true);
+      List<GitObject> objects = index.findAllObjects(ids, GitIndex.Absence.NO_OBJECT);
       GitObject missing =
           objects.stream().filter(GitObject.Missing.class::isInstance).findFirst().orElse(null);
       if (missing == null) {

@@ -2,6 +2,7 @@ package dev.piton.remote.push;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.api.GitIndex;
 import dev.piton.api.GitObject;
 import dev.piton.api.RequestContext;
 import dev.piton.model.CorruptDataException;
@@ -162,7 +163,8 @@ final class PushedObjects {
 
   private List<GitObject> findObjects(List<GitId> ids) {
     return RequestContext.getCurrent()
-        .computeWithMemory(() -> objects.getIndex().findAllObjects(ids, true));
+        .computeWithMemory(
+            () -> objects.getIndex().findAllObjects(ids, GitIndex.Absence.NO_OBJECT));
   }
 
   private static PitonException createMissingError(GitType type, GitId id) {

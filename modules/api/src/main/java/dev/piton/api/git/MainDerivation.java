@@ -1,0 +1,178 @@
+package dev.piton.api.git;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.piton.api.Deadline;
+import dev.piton.api.Repository;
+import dev.piton.model.BlobRef;
+import dev.piton.model.Changeset;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.FileChange;
+import dev.piton.model.TreeId;
+import dev.piton.model.TreeValue;
+import dev.piton.model.git.GitId;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Derives main in order, and moves its two watermarks. The records of a changeset's trees cost more
+ * than its land, so with a backlog only commits and blobs are recorded, and {@link #indexNextTrees}
+ * follows later. The caller flushes the records. Not thread-safe.
+ */
+public final class MainDerivation {
+  /** Up to this backlog, each changeset's trees are recorded with its commit. */
+  public static final int MAX_SHORT_BACKLOG = 32;
+
+  private static final int GROUP_FILE_COUNT = 256;
+  private static final int MAX_PENDING_GROUP_COUNT = 16;
+  private static final int GROUP_CHANGESET_COUNT = 16;
+
+  /** A changeset whose blobs are derived. A large or imported one has no {@code edits}. */
+  private record Step(
+      ChangesetId id, Changeset changeset, @Nullable List<GitTreeEditor.Edit> edits) {}
+
+  private final Repository repository;
+  private final GitRecords records;
+  private final CommitDerivation commits;
+  private final TreeDerivation trees;
+  private final GitTreeEditor editor;
+  private final Executor executor;
+
+  /**
+   * @param repository as for {@link CommitDerivation}
+   * @param editor keeps its trees for the next instance
+   * @param executor reads changesets and hashes files
+   */
+  public MainDerivation(
+      Repository repository, GitRecords records, GitTreeEditor editor, Executor executor) {
+    this.repository = repository;
+    this.records = records;
+    this.commits = new CommitDerivation(repository, records);
+    this.trees = new TreeDerivation(repository, records);
+    this.editor = editor;
+    this.executor = executor;
+  }
+
+  /** Derives at least one more commit, and none after {@code lastSequence}. */
+  public void deriveNextCommits(long lastSequence) {
+    long sequence = records.readMainWatermark();
+    if (lastSequence - sequence <= MAX_SHORT_BACKLOG && records.readTreeWatermark() == sequence) {
+      editor.clear();
+      ChangesetId id = repository.resolveSequence(sequence + 1);
+      deriveWithTrees(id, repository.readChangeset(id));
+      return;
+    }
+    List<CompletableFuture<List<Step>>> groups = new ArrayList<>();
+    for (long start = sequence;
+        start < lastSequence && groups.size() < MAX_PENDING_GROUP_COUNT;
+        start += GROUP_CHANGESET_COUNT) {
+      long first = start + 1;
+      long last = Math.min(lastSequence, start + GROUP_CHANGESET_COUNT);
+      groups.add(CompletableFuture.supplyAsync(() -> prepareSteps(first, last), executor));
+    }
+    TreeId root = repository.readChangeset(repository.resolveSequence(sequence)).root();
+    for (CompletableFuture<List<Step>> group : groups) {
+      for (Step step : Deadline.after(Duration.ofHours(1)).awaitResult(group, "Git blob ids")) {
+        Changeset changeset = step.changeset();
+        if (step.edits() == null) {
+          deriveWithTrees(step.id(), changeset);
+        } else {
+          GitId tree = editor.applyEdits(trees, root, step.edits(), changeset.root());
+          commits.addCommit(step.id(), changeset, tree);
+          records.setMainWatermark(changeset.getLandedSequence());
+        }
+        root = changeset.root();
+      }
+    }
+  }
+
+  /**
+   * Records the trees of the sequence after their watermark, whose commit must be derived. Returns
+   * false, and leaves the watermark, if that commit has another root id.
+   */
+  public boolean indexNextTrees() {
+    long sequence = records.readTreeWatermark() + 1;
+    ChangesetId id = repository.resolveSequence(sequence);
+    GitId tree = trees.deriveRoot(repository.readChangeset(id));
+    if (!tree.equals(requireNonNull(records.findCommit(id)).tree())) {
+      return false;
+    }
+    records.setTreeWatermark(sequence);
+    return true;
+  }
+
+  private void deriveWithTrees(ChangesetId id, Changeset changeset) {
+    if (changeset.files().getFileCount() > GROUP_FILE_COUNT
+        && records.findTreeId(changeset.root()) == null) {
+      deriveBlobs(changeset);
+    }
+    commits.addCommit(id, changeset, trees.deriveRoot(changeset));
+    long sequence = changeset.getLandedSequence();
+    records.setMainWatermark(sequence);
+    if (records.readTreeWatermark() == sequence - 1) {
+      records.setTreeWatermark(sequence);
+    }
+  }
+
+  private List<Step> prepareSteps(long firstSequence, long lastSequence) {
+    GitRecords buffer = records.createBuffer();
+    TreeDerivation blobs = new TreeDerivation(repository, buffer);
+    List<Step> steps = new ArrayList<>();
+    for (long sequence = firstSequence; sequence <= lastSequence; sequence++) {
+      ChangesetId id = repository.resolveSequence(sequence);
+      Changeset changeset = repository.readChangeset(id);
+      // An importer waits for the records of its trees.
+      if (changeset.files().getFileCount() > GROUP_FILE_COUNT
+          || changeset.description().gitCommit() != null) {
+        steps.add(new Step(id, changeset, null));
+        continue;
+      }
+      List<GitTreeEditor.Edit> edits = new ArrayList<>();
+      changeset
+          .files()
+          .iterateFiles(repository::readObject)
+          .forEachRemaining(file -> edits.add(createEdit(blobs, file)));
+      steps.add(new Step(id, changeset, edits));
+    }
+    buffer.flush();
+    return steps;
+  }
+
+  private static GitTreeEditor.Edit createEdit(TreeDerivation blobs, FileChange file) {
+    TreeValue value = file.value();
+    return new GitTreeEditor.Edit(
+        file.path(), value == null ? null : blobs.deriveFile(file.path().getName(), value));
+  }
+
+  /** Only saves time: the walk of the trees derives whatever this leaves out, and reports why. */
+  private void deriveBlobs(Changeset changeset) {
+    Deque<CompletableFuture<?>> groups = new ArrayDeque<>();
+    Iterator<FileChange> files = changeset.files().iterateFiles(repository::readObject);
+    while (files.hasNext() && !Thread.currentThread().isInterrupted()) {
+      List<BlobRef> blobs = new ArrayList<>();
+      while (files.hasNext() && blobs.size() < GROUP_FILE_COUNT) {
+        if (files.next().value() instanceof TreeValue.File file) {
+          blobs.add(file.blob());
+        }
+      }
+      GitRecords buffer = records.createBuffer();
+      Runnable task =
+          () -> {
+            blobs.forEach(new TreeDerivation(repository, buffer)::deriveBlob);
+            buffer.flush();
+          };
+      groups.add(CompletableFuture.runAsync(task, executor).handle((_, _) -> true));
+      if (groups.size() > MAX_PENDING_GROUP_COUNT) {
+        groups.removeFirst().join();
+      }
+    }
+    groups.forEach(CompletableFuture::join);
+  }
+}
