@@ -133,6 +133,11 @@ public record NodeConfig(
         : withUpstreams(other.upstreams);
   }
 
+  public NodeConfig withCapacity(Capacity newCapacity) {
+    return new NodeConfig(
+        name, role, region, epoch, dataDirectory, listeners, upstreams, raft, keys, newCapacity);
+  }
+
   public NodeConfig withUpstreams(List<URI> newUpstreams) {
     return new NodeConfig(
         name, role, region, epoch, dataDirectory, listeners, newUpstreams, raft, keys, capacity);

@@ -15,6 +15,7 @@ import tools.jackson.databind.JsonNode;
 class LargeJobSimulationTest extends SimulatorTestBase {
   private static final List<String> PATTERNS = List.of("all", "tenth", "chain");
   private static final List<String> ACCESSES = List.of("checkout", "mount", "lazy-mount");
+  private static final List<String> GIT_ACCESSES = List.of("git-hint", "git-view", "git-plain");
 
   @Test
   void everyKindOfLargeJobAgreesWithTheModel() throws IOException {
@@ -44,12 +45,33 @@ class LargeJobSimulationTest extends SimulatorTestBase {
       }
     }
 
+    // Host 0 has jobs in flight when it is replaced, and the next are due before it is back.
+    lines.add("{\"at_ms\":5000,\"host\":0,\"op\":\"replace\"}");
+    for (String via : GIT_ACCESSES) {
+      for (String paths : List.of("", "\"third_party\"")) {
+        lines.add(
+            "{\"at_ms\":5100,\"host\":0,\"op\":\"checkout\",\"paths\":[%s],\"via\":\"%s\"}"
+                .formatted(paths, via));
+      }
+    }
+
     JsonNode report =
         runSimulation(
-            Files.write(scratch.getPath().resolve("large.jsonl"), lines), "--jobs", "container");
+            Files.write(scratch.getPath().resolve("large.jsonl"), lines),
+            "--jobs",
+            "container",
+            "--tar-peer",
+            6,
+            "--host-cache",
+            64);
 
     assertThat(report.at("/counts/large/ok").asInt(0)).isGreaterThanOrEqualTo(9);
     assertThat(report.at("/counts/large/rejected").asInt(0)).isGreaterThanOrEqualTo(9);
+    assertThat(report.at("/counts/replacement").toString()).isEqualTo("{\"ok\":1}");
+    assertThat(report.at("/groups/new_host/checkout/count").asInt(0)).isEqualTo(6);
+    assertThat(report.at("/counts/checkout/ok").asInt(0)).isEqualTo(6);
+    assertThat(report.get("tar_ratios")).isNotEmpty();
+    assertThat(report.get("warnings").toString()).doesNotContain("other files");
     for (String reads : PATTERNS) {
       for (String via : ACCESSES) {
         assertThat(

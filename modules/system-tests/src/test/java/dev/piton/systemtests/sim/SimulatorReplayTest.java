@@ -2,8 +2,10 @@ package dev.piton.systemtests.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piton.systemtests.harness.Distribution;
 import dev.piton.systemtests.harness.RunningCommand;
 import dev.piton.systemtests.harness.TestCluster;
+import dev.piton.systemtests.harness.TestNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.DatagramSocket;
@@ -11,6 +13,7 @@ import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -23,7 +26,19 @@ class SimulatorReplayTest extends SimulatorTestBase {
     Path shares = scratch.getPath().resolve("shares");
     try (TestCluster cluster = TestCluster.start("--stores", 1, "--regions", 3, "--hosts", 1)) {
       cluster.createCommand("import", repository).runSuccessfully();
-      Path trace = scratch.getPath().resolve("busy.jsonl");
+      List<String> lines =
+          new ArrayList<>(Files.readAllLines(scratch.getPath().resolve("busy.jsonl")));
+      int middle = lines.size() / 2;
+      lines.add(middle, lines.get(middle).split(",", 2)[0] + ",\"host\":2,\"op\":\"replace\"}");
+      Path trace = Files.write(scratch.getPath().resolve("replaced.jsonl"), lines);
+      TestNode replaced = cluster.getNodes("host").getLast();
+      String replaceCommand =
+          "kill -KILL %d; rm -rf '%s'; until '%s' cluster start '%s' host-2; do sleep 0.1; done"
+              .formatted(
+                  cluster.getProcess(replaced).pid(),
+                  replaced.dataDirectory(),
+                  Distribution.getExecutable(),
+                  cluster.getDirectory());
       createCommand(
               "sim", "split", shares, "--deployment", cluster.getDirectory(), "--trace", trace)
           .runSuccessfully();
@@ -42,6 +57,8 @@ class SimulatorReplayTest extends SimulatorTestBase {
                           node,
                           "--trace",
                           node.equals("host-1") ? trace : shares,
+                          "--replace-command",
+                          replaceCommand,
                           "--clock-reference",
                           reference,
                           "--clock-listen",
@@ -71,6 +88,8 @@ class SimulatorReplayTest extends SimulatorTestBase {
             .runSuccessfully()
             .parseJson();
     assertThat(report.get("regions")).hasSize(3);
+    assertThat(report.at("/counts/replacement").toString()).isEqualTo("{\"ok\":1}");
+    assertThat(report.at("/groups/new_host/checkout/count").asInt(0)).isPositive();
     assertThat(report.at("/counts/clock_probe")).hasSize(1);
     assertThat(report.get("warnings").toString()).doesNotContain("clock");
     assertThat(report.get("clock_offsets"))

@@ -10,6 +10,7 @@ import dev.piton.sim.history.HistoryRecord.Merge;
 import dev.piton.sim.history.HistoryRecord.Read;
 import dev.piton.sim.history.HistoryRecord.Watch;
 import dev.piton.sim.history.Outcome;
+import dev.piton.sim.history.Replacements;
 import dev.piton.sim.trace.Operation;
 import dev.piton.sim.trace.TraceEvent;
 import java.util.List;
@@ -31,6 +32,7 @@ final class ExplicitFailureValidator implements Validator {
   }
 
   private final List<Fault> faults;
+  private final Replacements replacements;
   private final Violations violations;
   private final Set<String> landedKeys;
   private final Cache<ReadKey, Long> resultMicrosByRead =
@@ -39,6 +41,7 @@ final class ExplicitFailureValidator implements Validator {
   ExplicitFailureValidator(HistoryIndex index, MainModel model, Violations violations) {
     this.violations = violations;
     faults = index.getFaults();
+    replacements = index.getReplacements();
     landedKeys =
         model.getLandedMerges().values().stream().map(Merge::key).collect(Collectors.toSet());
   }
@@ -56,6 +59,7 @@ final class ExplicitFailureValidator implements Validator {
       Long resultMicros = resultMicrosByRead.getIfPresent(new ReadKey(read, read.pinnedSequence()));
       if (resultMicros != null
           && resultMicros < call.startMicros()
+          && !replacements.wasReplaced(call, resultMicros)
           && isOnlyUpstreamFaulty(call, resultMicros)) {
         violations.add(
             Promise.EXPLICIT_FAILURE,

@@ -12,6 +12,7 @@ import dev.piton.sim.history.HistoryRecord.Merge;
 import dev.piton.sim.history.HistoryRecord.Read;
 import dev.piton.sim.history.HistoryRecord.Watch;
 import dev.piton.sim.history.Outcome;
+import dev.piton.sim.history.Replacements;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -36,6 +37,7 @@ final class HistoryIndex {
   private final Set<String> upperDraftKeys = new HashSet<>();
   private final NavigableMap<Long, MainEntry> auditedMain = new TreeMap<>();
   private final List<Fault> faults = new ArrayList<>();
+  private final Replacements replacements = new Replacements();
   private final ObservedTips allObservations = new ObservedTips();
 
   private final Map<Integer, ObservedTips> observationsByHistory = new HashMap<>();
@@ -45,6 +47,7 @@ final class HistoryIndex {
 
   void addRecord(int historyIndex, HistoryRecord record) {
     allObservations.addRecord(record);
+    replacements.addRecord(record);
     observationsByHistory.computeIfAbsent(historyIndex, _ -> new ObservedTips()).addRecord(record);
     if (record instanceof Job job && job.position() != null) {
       lowestSequence = Math.min(lowestSequence, job.position().sequence());
@@ -142,6 +145,10 @@ final class HistoryIndex {
 
   @Nullable Audit getLastAudit() {
     return lastAudit;
+  }
+
+  Replacements getReplacements() {
+    return replacements;
   }
 
   List<Fault> getFaults() {

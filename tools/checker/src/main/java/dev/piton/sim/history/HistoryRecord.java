@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(name = "watch", value = HistoryRecord.Watch.class),
   @JsonSubTypes.Type(name = "observation", value = HistoryRecord.Observation.class),
   @JsonSubTypes.Type(name = "fault", value = HistoryRecord.Fault.class),
+  @JsonSubTypes.Type(name = "replacement", value = HistoryRecord.Replacement.class),
+  @JsonSubTypes.Type(name = "peer", value = HistoryRecord.Peer.class),
   @JsonSubTypes.Type(name = "node_exit", value = HistoryRecord.NodeExit.class),
   @JsonSubTypes.Type(name = "clock_probe", value = HistoryRecord.ClockProbe.class),
   @JsonSubTypes.Type(name = "sample", value = HistoryRecord.Sample.class),
@@ -90,7 +92,7 @@ public sealed interface HistoryRecord {
    * @param digest the {@link ContentDigest} sum for a checkout, and the content hash for a cat; see
    *     {@link ContentDigest#matchesDigest}
    * @param blameRanges a line count and a sequence for each range, in turn
-   * @param large present exactly for a large job
+   * @param large present exactly if the job has a {@link ReadPlan}
    */
   record Read(
       Call call,
@@ -129,7 +131,7 @@ public sealed interface HistoryRecord {
   }
 
   /**
-   * What only a large job records.
+   * What only a job with a plan records.
    *
    * @param readingMicros the last part of the call, after the checkout or mount had exited
    */
@@ -245,6 +247,24 @@ public sealed interface HistoryRecord {
       String target,
       List<String> nodes,
       @Nullable String error)
+      implements HistoryRecord {}
+
+  /**
+   * The node of {@code hosts} was drained, and replaced by an empty one.
+   *
+   * @param resumeMicros when it was ready and the trace could give it jobs again
+   */
+  record Replacement(
+      List<Integer> hosts,
+      long dueMicros,
+      long drainedMicros,
+      long readyMicros,
+      long resumeMicros,
+      @Nullable String error)
+      implements HistoryRecord {}
+
+  /** A large job, and the time that {@code tar x} of its selection and the same reading took. */
+  record Peer(Call job, ReadPlan plan, long tarMicros, @Nullable String error)
       implements HistoryRecord {}
 
   /** A node was found dead at {@code atMicros}, although no fault held it. */

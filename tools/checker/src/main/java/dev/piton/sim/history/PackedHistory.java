@@ -14,6 +14,7 @@ import dev.piton.sim.history.HistoryRecord.Phase;
 import dev.piton.sim.history.HistoryRecord.Read;
 import dev.piton.sim.history.HistoryRecord.Sample;
 import dev.piton.sim.trace.Operation;
+import dev.piton.sim.trace.ReadPlan;
 import dev.piton.sim.trace.TraceEvent;
 import java.io.EOFException;
 import java.io.IOException;
@@ -125,12 +126,13 @@ public final class PackedHistory {
   /** Removes the line of {@code job}. The large jobs of a stampede differ only in their plans. */
   private static @Nullable Integer takeIndex(
       Deque<Integer> indexes, List<TraceEvent.Job> jobs, Job job) {
+    ReadPlan recorded =
+        job instanceof Read read && read.large() != null ? read.large().plan() : null;
     for (Integer index : indexes) {
-      if (!(job instanceof Read read && read.large() != null)
-          || (jobs.get(index) instanceof TraceEvent.Read line
-              && requireNonNull(line.plan())
-                  .withAccess(read.large().plan().via())
-                  .equals(read.large().plan()))) {
+      ReadPlan traced = jobs.get(index) instanceof TraceEvent.Read line ? line.plan() : null;
+      if (recorded == null
+          ? traced == null
+          : traced != null && traced.withAccess(recorded.via()).equals(recorded)) {
         indexes.remove(index);
         return index;
       }

@@ -8,13 +8,11 @@ import dev.piton.sim.history.HistoryRecord.Merge;
 import dev.piton.sim.history.HistoryRecord.Phase;
 import dev.piton.sim.history.HistoryRecord.Position;
 import dev.piton.sim.history.HistoryRecord.Read;
-import dev.piton.sim.trace.Operation;
 import dev.piton.sim.trace.ReadPlan;
 import dev.piton.sim.trace.TraceEvent;
 import java.io.EOFException;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -145,12 +143,12 @@ final class PackedJobs {
 
   private static @Nullable Large unpackLarge(Columns.Reader columns, TraceEvent.Read job)
       throws EOFException {
-    if (job.operation() != Operation.LARGE) {
+    ReadPlan plan = job.plan();
+    if (plan == null) {
       return null;
     }
     ReadPlan.Access via = ReadPlan.Access.values()[(int) columns.takeNumber("via")];
-    return new Large(
-        Objects.requireNonNull(job.plan()).withAccess(via), 1000 * columns.takeNumber("reading"));
+    return new Large(plan.withAccess(via), 1000 * columns.takeNumber("reading"));
   }
 
   /** Merges are few, so all but their calls and files stays JSON. */

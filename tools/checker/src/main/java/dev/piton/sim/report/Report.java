@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param failures why the run did not pass, other than violations
  * @param groups subsets of the jobs, such as stampedes and cold hosts
+ * @param tarRatios by kind of large job
  * @param landRequest the land requests of the merges, without the reads and uploads before them
  * @param startDelay how long after its due time the load generator started each job
  * @param counts the outcomes by operation, and under {@code errors} the kinds of error message
@@ -30,6 +31,7 @@ public record Report(
     Map<String, Latency> operations,
     Map<String, Map<String, Latency>> regions,
     Map<String, Map<String, Latency>> groups,
+    Map<String, PeerRatio> tarRatios,
     Latency landRequest,
     Latency startDelay,
     Map<String, Map<String, Long>> counts,
@@ -42,6 +44,13 @@ public record Report(
   public List<String> formatLines() {
     return ReportText.formatSummary(this);
   }
+
+  /**
+   * The medians over some large jobs that were repeated with {@code tar x}.
+   *
+   * @param ratio of a job's latency to the time of tar plus 100 ms
+   */
+  public record PeerRatio(long count, double jobMs, double tarMs, double ratio) {}
 
   /** The violations of one promise. */
   public record PromiseResult(long violationCount, List<String> examples) {}

@@ -15,11 +15,14 @@ import dev.piton.sim.history.HistoryRecord.Large;
 import dev.piton.sim.history.HistoryRecord.Merge;
 import dev.piton.sim.history.HistoryRecord.NodeExit;
 import dev.piton.sim.history.HistoryRecord.Observation;
+import dev.piton.sim.history.HistoryRecord.Peer;
 import dev.piton.sim.history.HistoryRecord.Phase;
 import dev.piton.sim.history.HistoryRecord.Read;
+import dev.piton.sim.history.HistoryRecord.Replacement;
 import dev.piton.sim.history.HistoryRecord.Sample;
 import dev.piton.sim.history.HistoryRecord.Watch;
 import dev.piton.sim.history.Outcome;
+import dev.piton.sim.history.Replacements;
 import dev.piton.sim.order.ClockAssumptions;
 import dev.piton.sim.report.Report.Latency;
 import dev.piton.sim.report.Report.PromiseResult;
@@ -33,12 +36,16 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Checks histories and summarizes the last run among them. */
 public final class ReportBuilder {
   static final String ERRORS = "errors";
+  private static final String REPLACEMENT = "replacement";
+  private static final String TAR_PEER = "tar_peer";
+  private static final String OK = "ok";
   private static final int SMALL_CHECKOUT_FILE_COUNT = 500;
   private static final long SMALL_CHECKOUT_SIZE_BYTES = 5_000_000;
   private static final double MIN_RESULT_FRACTION_WITH_FAULTS = 0.5;
@@ -48,11 +55,14 @@ public final class ReportBuilder {
 
   private final List<FaultImpact> faults = new ArrayList<>();
   private final List<NodeExit> nodeExits = new ArrayList<>();
+  private final Replacements replacements = new Replacements();
+  private final LargeJobSummary largeJobs = new LargeJobSummary();
   private final OperationLatencies operations = new OperationLatencies(3);
   private final Map<String, OperationLatencies> regions = new TreeMap<>();
   private final Map<String, OperationLatencies> groups = new TreeMap<>();
   private final Map<String, Map<String, Long>> counts = new TreeMap<>();
   private final LatencyRecorder landRequest = LatencyRecorder.ofMicros(3);
+  private final LatencyRecorder replacementDuration = LatencyRecorder.ofMicros(3);
   private final LatencyRecorder startDelay = LatencyRecorder.ofMicros(3);
   private final Map<String, String> setup = new LinkedHashMap<>();
   private End run = new End(0, 0, 0, Map.of());
@@ -73,6 +83,7 @@ public final class ReportBuilder {
   }
 
   private void findRun(HistoryRecord record) {
+    replacements.addRecord(record);
     switch (record) {
       case End end when end.startMicros() > run.startMicros() -> {
         run = end;
@@ -94,6 +105,15 @@ public final class ReportBuilder {
       addJob(job);
     } else if (record instanceof DraftRead read && isInRun(read.call())) {
       addCount("draft_read", read.call().outcome().getWireName());
+    } else if (record instanceof Replacement replacement
+        && replacement.dueMicros() >= run.startMicros()) {
+      addCount(REPLACEMENT, Objects.requireNonNullElse(replacement.error(), OK));
+      replacementDuration.addMicros(replacement.readyMicros() - replacement.dueMicros());
+    } else if (record instanceof Peer peer && isInRun(peer.job())) {
+      addCount(TAR_PEER, Objects.requireNonNullElse(peer.error(), OK));
+      if (peer.error() == null) {
+        largeJobs.addPeer(peer, replacements.isOnNewHost(peer.job()));
+      }
     } else if (record instanceof ClockProbe probe) {
       addCount("clock_probe", probe.reference());
     } else if (record instanceof Observation observation) {
@@ -113,6 +133,7 @@ public final class ReportBuilder {
   /** Whether {@code read} is a checkout of main of at most 500 files and 5 MB. */
   static boolean isSmallTipCheckout(Read read) {
     return read.operation() == Operation.CHECKOUT
+        && read.large() == null
         && read.pinnedSequence() == null
         && read.fileCount() <= SMALL_CHECKOUT_FILE_COUNT
         && read.sizeBytes() <= SMALL_CHECKOUT_SIZE_BYTES;
@@ -133,6 +154,12 @@ public final class ReportBuilder {
       }
     }
     if (job instanceof Read read) {
+      if (replacements.isOnNewHost(call)) {
+        addToSet(groups, "new_host", job);
+        if (isSmallTipCheckout(read)) {
+          addToSet(groups, "new_host/tip_small", job);
+        }
+      }
       if (call.cold()) {
         addToSet(groups, "cold_host", job);
       }
@@ -171,14 +198,13 @@ public final class ReportBuilder {
   }
 
   private void addLargeJob(Read read, Large large, @Nullable String segment) {
-    String kind =
-        "large/" + large.plan().reads().getWireName() + "/" + large.plan().via().getWireName();
+    String kind = read.operation().getWireName() + "/" + large.plan().describeKind();
     addToSet(groups, kind, read);
     if (segment != null) {
       addToSet(groups, limitName(groups, segment + "/" + kind), read);
     }
     // A job without a result has no file count.
-    if (read.call().outcome() == Outcome.OK) {
+    if (read.operation() == Operation.LARGE && read.call().outcome() == Outcome.OK) {
       String size =
           read.fileCount() <= 10_000
               ? "to_10k"
@@ -208,6 +234,13 @@ public final class ReportBuilder {
 
   private Report toReport(HistoryChecker.Result result, List<String> clockWarnings) {
     Violations violations = result.violations();
+    Latency replaced = replacementDuration.toLatency();
+    if (replaced.count() > 0) {
+      setup.put(
+          "replacements",
+          "%d hosts; from drain to ready %.0f ms at the median, and %.0f at most"
+              .formatted(replaced.count(), replaced.p50Ms(), replaced.maxMs()));
+    }
     operations.includeAllOperations();
     Map<String, Latency> latencies = operations.toMap();
     Map<String, PromiseResult> promises = new LinkedHashMap<>();
@@ -242,6 +275,7 @@ public final class ReportBuilder {
         latencies,
         toMaps(regions),
         toMaps(groups),
+        largeJobs.toRatios(),
         landRequest.toLatency(),
         startDelay.toLatency(),
         counts,
@@ -289,6 +323,15 @@ public final class ReportBuilder {
       warnings.add(
           "the load generator fell behind: 1%% of the jobs started %.0f ms late or more, which their latency includes"
               .formatted(delayMillis));
+    }
+    for (String kind : List.of(REPLACEMENT, TAR_PEER)) {
+      counts
+          .getOrDefault(kind, Map.of())
+          .forEach((result, count) -> {
+            if (!result.equals(OK)) {
+              warnings.add("%s failed %d times: %s".formatted(kind, count, result));
+            }
+          });
     }
     for (FaultImpact impact : faults) {
       Fault fault = impact.getFault();

@@ -22,6 +22,18 @@ public final class ReportText {
     lines.addAll(formatOperations(report));
     report.regions().forEach((region, set) -> addRows(lines, " in region " + region, set));
     report.groups().forEach((group, set) -> addRows(lines, " " + group, set));
+    report
+        .tarRatios()
+        .forEach((kind, peer) ->
+            lines.add(
+                String.format(
+                    Locale.ROOT,
+                    "large %s: %.2f x (tar x + 100 ms); medians of %d jobs: %s ms, tar x %s ms",
+                    kind,
+                    peer.ratio(),
+                    peer.count(),
+                    formatMillis(peer.jobMs()),
+                    formatMillis(peer.tarMs()))));
     lines.add("");
     report
         .tiers()

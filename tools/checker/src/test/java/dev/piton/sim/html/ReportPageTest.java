@@ -80,6 +80,7 @@ class ReportPageTest {
         operations,
         Map.of(text, operations),
         Map.of(text, operations),
+        Map.of(),
         COMPLETED,
         COMPLETED,
         Map.of(text, Map.of(text, 1L)),

@@ -35,6 +35,7 @@ public final class ClusterFixture implements AutoCloseable {
   private final NodeLauncher launcher;
   private final SimulatedNetwork network = new SimulatedNetwork();
   private final List<Runnable> closeActions = new ArrayList<>();
+  private final List<MemoryGroup> memoryGroups = new ArrayList<>();
   private @Nullable ClusterWiring wiring;
 
   /** The cluster in {@code directory} need not exist yet. {@code executable} runs its nodes. */
@@ -83,6 +84,12 @@ public final class ClusterFixture implements AutoCloseable {
     wiring = new ClusterWiring(getCluster(), network, faults);
     wiring.rewireNodes();
     return wiring;
+  }
+
+  /** Returns a control group that this fixture deletes. */
+  MemoryGroup createMemoryGroup(String nodeName, long limitBytes) throws IOException {
+    memoryGroups.add(MemoryGroup.create(nodeName, limitBytes));
+    return memoryGroups.getLast();
   }
 
   /** Starts every stopped node, and returns once all are ready. */
@@ -219,6 +226,9 @@ public final class ClusterFixture implements AutoCloseable {
         closeActions.reversed().forEach(Runnable::run);
       } finally {
         killNodes();
+        for (MemoryGroup group : memoryGroups) {
+          group.close();
+        }
       }
     }
   }

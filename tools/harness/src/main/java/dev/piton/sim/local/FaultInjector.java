@@ -7,6 +7,7 @@ import dev.piton.sim.history.HistoryRecord.NodeExit;
 import dev.piton.sim.history.HistoryWriter;
 import dev.piton.sim.network.SimulatedNetwork;
 import dev.piton.sim.run.RunClock;
+import dev.piton.sim.run.SimulatedHost;
 import dev.piton.sim.run.Tasks;
 import dev.piton.sim.trace.FaultTarget;
 import dev.piton.sim.trace.TraceEvent;
@@ -68,6 +69,21 @@ final class FaultInjector implements AutoCloseable {
   /** Returns at once. */
   void startFault(TraceEvent.Fault fault, long dueMicros) {
     executor.execute(() -> runFault(fault, dueMicros));
+  }
+
+  /** Gives a drained host a new node. It fails if a fault holds that host. */
+  void replaceHost(SimulatedHost host) throws IOException, InterruptedException {
+    List<FaultSubject> subjects =
+        claimSubjects(new FaultTarget(FaultTarget.Kind.HOST, host.getNumber()));
+    if (subjects.isEmpty()) {
+      throw new IOException("skipped, since a fault held the host");
+    }
+    try {
+      recordNodeExits(subjects);
+      subjects.getFirst().replace();
+    } finally {
+      faultedNames.remove(subjects.getFirst().getName());
+    }
   }
 
   /** Waits until every fault has been undone. */

@@ -51,11 +51,12 @@ final class HostFleet implements AutoCloseable {
   }
 
   void addProcessHost(int number) {
-    String url = "unix://" + wiring.cluster().getNode(wiring.getHostName(number)).socket();
+    LocalNode node = wiring.cluster().getNode(wiring.getHostName(number));
+    String url = "unix://" + node.socket();
     PitonClient client =
         new PitonClient(ClientOptions.of(url, wiring.cluster().getToken()), transport);
     clients.add(client);
-    hosts.put(number, new SimulatedHost(number, client, url));
+    hosts.put(number, new SimulatedHost(number, client, url, node.url()));
   }
 
   /** Returns a host that is not part of the trace, which the caller closes. */

@@ -26,6 +26,7 @@ import dev.piton.sim.run.NodeMonitor;
 import dev.piton.sim.run.ProcessReadExecutor;
 import dev.piton.sim.run.SdkReadExecutor;
 import dev.piton.sim.run.SimulatedHost;
+import dev.piton.sim.run.TarPeer;
 import dev.piton.sim.run.Tasks;
 import dev.piton.sim.run.WarmUp;
 import dev.piton.sim.trace.FaultTarget;
@@ -91,9 +92,18 @@ public final class LocalSimulation {
     fixture.createIfAbsent(createShape());
     cluster = fixture.getCluster();
     List<LocalNode> stores = cluster.getNodes(Role.STORE);
+    Long regionMemoryBytes = options.caches().regionMemoryBytes();
     for (LocalNode node : cluster.getNodes()) {
+      cluster.updateConfig(node.name(), options.caches()::applyTo);
+      MemoryGroup memoryGroup =
+          regionMemoryBytes == null || node.role() != Role.REGION
+              ? null
+              : fixture.createMemoryGroup(
+                  node.name(), regionMemoryBytes + CacheLimits.RUNTIME_BYTES);
       (stores.indexOf(node) < options.storeCount() ? nodes : spareStores)
-          .add(NodeProcess.create(cluster, fixture.getLauncher(), node, summary.getFaults()));
+          .add(
+              NodeProcess.create(
+                  cluster, fixture.getLauncher(), node, summary.getFaults(), memoryGroup));
     }
   }
 
@@ -170,6 +180,9 @@ public final class LocalSimulation {
     HistoryInitializer.initializeCluster(cluster.getDirectory());
     Tasks.runAll(nodes, NodeProcess::waitUntilReady);
     setup.put("machine", MachineResources.describeMachine());
+    if (!options.caches().equals(CacheLimits.DEFAULT)) {
+      setup.put("caches", options.caches().toString());
+    }
     setup.put(
         "cluster",
         "%d stores and %d central caches in %d regions, 3 regions of %d caches, %s; TLS and fsync on"
@@ -184,6 +197,7 @@ public final class LocalSimulation {
         FaultInjector faults = new FaultInjector(wiring, nodes, membership, fleet, history);
         ProcessReadExecutor processes =
             new ProcessReadExecutor(
+                options.executable(),
                 options.executable(),
                 options.jobMode(),
                 cluster.getToken(),
@@ -213,6 +227,8 @@ public final class LocalSimulation {
       TraceReplay replay =
           new TraceReplay(options, summary, runner, fleet, faults, history, progress);
       List<CounterSampler.Source> sources = listCounterSources(fleet, wiring.network());
+      TarPeer peer = new TarPeer();
+      history.setObserver(peer::addRecord);
       End end;
       try (MainObserver observer = options.observesMain() ? startObserver(history) : null) {
         end =
@@ -225,6 +241,7 @@ public final class LocalSimulation {
       }
       MainAudit.auditMain(stores, history, importedCount);
       runner.auditDrafts(stores);
+      peer.repeatJobs(options.tarPeerCount(), processes, fleet::getHost, history);
       faults.recordNodeExits(nodes);
       history.writeRecord(end);
       compareStores();
@@ -299,7 +316,7 @@ public final class LocalSimulation {
     }
     long cacheBytes =
         Objects.requireNonNullElseGet(
-            options.hostCacheBytes(),
+            options.caches().hostBytes(),
             () ->
                 Math.min(
                     Math.max(1 << 20, readRoot(stores).sizeBytes() / TIP_BYTES_PER_HOST_CACHE_BYTE),

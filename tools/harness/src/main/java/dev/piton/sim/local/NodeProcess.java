@@ -27,13 +27,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param disk null unless the trace has a disk fault
  * @param clock null unless the trace has a clock fault
+ * @param memoryGroup null unless its memory is limited
  */
 record NodeProcess(
     LocalCluster cluster,
     NodeLauncher launcher,
     LocalNode node,
     @Nullable FaultyDisk disk,
-    @Nullable FaultyClock clock)
+    @Nullable FaultyClock clock,
+    @Nullable MemoryGroup memoryGroup)
     implements FaultSubject {
   private static final int CORRUPTED_FILE_COUNT = 3;
   private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
@@ -41,7 +43,11 @@ record NodeProcess(
 
   /** Preloads into the node the libraries that {@code faults} need. */
   static NodeProcess create(
-      LocalCluster cluster, NodeLauncher launcher, LocalNode node, List<TraceEvent.Fault> faults)
+      LocalCluster cluster,
+      NodeLauncher launcher,
+      LocalNode node,
+      List<TraceEvent.Fault> faults,
+      @Nullable MemoryGroup memoryGroup)
       throws IOException {
     List<Map<String, String>> variableSets = new ArrayList<>();
     FaultyDisk disk = null;
@@ -61,6 +67,9 @@ record NodeProcess(
       variableSets.add(clock.getVariables());
     }
     Map<String, String> environment = new HashMap<>(launcher.environment());
+    if (memoryGroup != null) {
+      environment.put("PITON_JAVA_OPTIONS", "-Xmx" + ((memoryGroup.limitBytes() / 2) >> 20) + "m");
+    }
     for (Map<String, String> variables : variableSets) {
       variables.forEach((name, value) ->
           environment.merge(
@@ -69,7 +78,12 @@ record NodeProcess(
               (previous, _) -> name.equals("LD_PRELOAD") ? previous + ":" + value : value));
     }
     return new NodeProcess(
-        cluster, new NodeLauncher(launcher.executable(), environment), node, disk, clock);
+        cluster,
+        new NodeLauncher(launcher.executable(), environment),
+        node,
+        disk,
+        clock,
+        memoryGroup);
   }
 
   FaultyClock getClock() {
@@ -89,8 +103,24 @@ record NodeProcess(
 
   void startIfStopped() throws IOException {
     if (!isRunning()) {
-      cluster.startNode(node.name(), launcher);
+      startProcess();
     }
+  }
+
+  private void startProcess() throws IOException {
+    cluster.startNode(node.name(), launcher);
+    if (memoryGroup != null) {
+      memoryGroup.addProcess(findProcess().pid());
+    }
+  }
+
+  /** The mount helper exits with its directory, and the kernel drops what it cached for mounts. */
+  @Override
+  public void replace() throws IOException, InterruptedException {
+    cluster.stopNode(node.name());
+    FileOperations.deleteRecursively(Path.of(node.dataDirectory() + ".mounts"));
+    restart(TraceEvent.FaultAction.WIPE, 0);
+    waitUntilReady();
   }
 
   void waitUntilReady() throws IOException, InterruptedException {
@@ -126,7 +156,7 @@ record NodeProcess(
     if (action == TraceEvent.FaultAction.ROLLBACK) {
       FileTrees.copyTree(getDiskCopy(), node.dataDirectory());
     }
-    cluster.startNode(node.name(), launcher);
+    startProcess();
   }
 
   @Override

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param executable the distribution's {@code bin/piton}
  * @param jobMode if reads are processes, so are hosts; otherwise both share this JVM
  * @param largeJobAccess null follows the trace
- * @param hostCacheBytes null for a tenth of the compressed tip, as far as the heap allows
+ * @param tarPeerCount the large jobs that {@link dev.piton.sim.run.TarPeer} repeats
  * @param workDirectory an empty directory for the cluster and the jobs' files
  * @param observesMain whether a {@link dev.piton.sim.run.MainObserver} runs during the trace
  * @param maxRateP99 null replays the trace once; otherwise the checkout p99 within which to search
@@ -38,7 +38,8 @@ public record SimulationOptions(
     Duration warmUp,
     JobMode jobMode,
     @Nullable Access largeJobAccess,
-    @Nullable Long hostCacheBytes,
+    int tarPeerCount,
+    CacheLimits caches,
     @Nullable Duration maxRateP99) {
   public SimulationOptions {
     OptionRanges.checkRange(
@@ -46,16 +47,18 @@ public record SimulationOptions(
     if (leaderRegion != null) {
       OptionRanges.checkRange("leader-region", leaderRegion, 0, storeRegionCount - 1);
     }
+    if (tarPeerCount > 0 && (!jobMode.usesProcesses() || maxRateP99 != null)) {
+      throw PitonException.invalidRequest(
+          "tar-peer=" + tarPeerCount + " needs --jobs process or container, and no --max-rate-p99");
+    }
     if (maxRateP99 != null && !maxRateP99.isPositive()) {
       throw PitonException.invalidRequest(
           "max-rate-p99=" + maxRateP99.toMillis() + " is not positive");
     }
-    if (delays.roundTrip().isNegative()
-        || warmUp.isNegative()
-        || (hostCacheBytes != null && hostCacheBytes <= 0)) {
+    if (delays.roundTrip().isNegative() || warmUp.isNegative()) {
       throw PitonException.invalidRequest(
-          "round_trip_ms=%d, warm_up_seconds=%d and host_cache_bytes=%s must not be negative"
-              .formatted(delays.roundTrip().toMillis(), warmUp.toSeconds(), hostCacheBytes));
+          "round_trip_ms=%d and warm_up_seconds=%d must not be negative"
+              .formatted(delays.roundTrip().toMillis(), warmUp.toSeconds()));
     }
   }
 }

@@ -114,6 +114,9 @@ record TraceReplay(
             replay.startJob(fleet.getHost(job.host()), job);
             jobCount++;
           }
+          case TraceEvent.Replacement replacement ->
+              replay.startReplacement(
+                  fleet.getHost(replacement.host()), replacement, faults::replaceHost);
           case TraceEvent.Fault fault -> faults.startFault(fault, startMicros + fault.atMicros());
         }
       }

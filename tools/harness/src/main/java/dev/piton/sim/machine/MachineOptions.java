@@ -12,13 +12,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * One machine's part in a simulation on many.
  *
+ * @param executable the {@code bin/piton} that jobs run
  * @param start time 0 of the trace, equal on every machine
  * @param workDirectory an empty directory for the jobs' files
  * @param largeJobAccess null follows the trace
+ * @param replaceCommand a shell command that replaces this machine's node
  * @param clockListener where this machine responds to clock probes
  * @param clockReferences the listeners that this machine probes, if it runs jobs
  */
 public record MachineOptions(
+    Path simulator,
     Path executable,
     Path deployment,
     String node,
@@ -30,5 +33,7 @@ public record MachineOptions(
     Duration warmUp,
     JobMode jobMode,
     @Nullable Access largeJobAccess,
+    int tarPeerCount,
+    @Nullable String replaceCommand,
     @Nullable HostPort clockListener,
     List<HostPort> clockReferences) {}

@@ -2,9 +2,11 @@ package dev.piton.sim.machine;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.api.Deadline;
 import dev.piton.client.PitonClient;
 import dev.piton.config.HostPort;
 import dev.piton.config.NodeConfig;
+import dev.piton.config.Role;
 import dev.piton.model.PitonException;
 import dev.piton.sim.check.HistoryChecker;
 import dev.piton.sim.history.Counters;
@@ -20,6 +22,7 @@ import dev.piton.sim.run.Replay;
 import dev.piton.sim.run.RunClock;
 import dev.piton.sim.run.SdkReadExecutor;
 import dev.piton.sim.run.SimulatedHost;
+import dev.piton.sim.run.TarPeer;
 import dev.piton.sim.run.Tasks;
 import dev.piton.sim.run.WarmUp;
 import dev.piton.sim.trace.TraceEvent;
@@ -42,6 +45,8 @@ import java.util.stream.IntStream;
  */
 public final class MachineReplay {
   private static final int MAX_JOB_COUNT = 500;
+  private static final Duration READY_TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration READY_POLL_INTERVAL = Duration.ofMillis(200);
 
   /**
    * The warm-up ends at least this long before the start, so that its files are inspected by then.
@@ -59,7 +64,7 @@ public final class MachineReplay {
   private final MachineOptions options;
 
   private final NodeConfig config;
-  private final List<TraceEvent.Job> jobs = new ArrayList<>();
+  private final List<TraceEvent.OnHost> events = new ArrayList<>();
   private final List<TraceEvent.Fault> faults = new ArrayList<>();
   private final TraceShares.Totals totals;
   private final long startMicros;
@@ -77,7 +82,7 @@ public final class MachineReplay {
     totals = share.totals();
     for (TraceEvent event : share.events()) {
       switch (event) {
-        case TraceEvent.Job job -> jobs.add(job);
+        case TraceEvent.OnHost local -> events.add(local);
         case TraceEvent.Fault fault -> faults.add(fault);
       }
     }
@@ -89,11 +94,18 @@ public final class MachineReplay {
     if (RunClock.readMicros() > machine.startMicros) {
       throw PitonException.invalidRequest("start=" + options.start() + " has passed");
     }
+    if (machine.totals.replacementCount() > 0
+        && machine.config.role() == Role.HOST
+        && options.replaceCommand() == null) {
+      throw PitonException.invalidRequest(
+          "trace=" + options.trace() + " replaces hosts, so it needs --replace-command");
+    }
     HostPort clockListener = options.clockListener();
     try (ClockReference _ = clockListener == null ? null : new ClockReference(clockListener);
         HistoryWriter history = new HistoryWriter(options.history(), options.node());
         ProcessReadExecutor processes =
             new ProcessReadExecutor(
+                options.simulator(),
                 options.executable(),
                 options.jobMode(),
                 options.token(),
@@ -103,7 +115,7 @@ public final class MachineReplay {
                 machine.listCounterSources(processes), history, machine.startMicros)) {
       Map<String, String> setup = new LinkedHashMap<>();
       setup.put("cluster", "deployed nodes: " + machine.totals.cluster());
-      if (!machine.jobs.isEmpty()) {
+      if (!machine.events.isEmpty()) {
         machine.runJobs(history, processes);
         setup.put(
             "jobs",
@@ -124,7 +136,7 @@ public final class MachineReplay {
               machine.totals.jobCount(),
               setup));
     }
-    return machine.jobs.size();
+    return (int) machine.events.stream().filter(TraceEvent.Job.class::isInstance).count();
   }
 
   private long getEndMicros() {
@@ -144,8 +156,12 @@ public final class MachineReplay {
               options.jobMode().usesProcesses() ? processes : new SdkReadExecutor(),
               options.token());
       Map<Integer, SimulatedHost> hosts = new TreeMap<>();
-      jobs.forEach(job ->
-          hosts.computeIfAbsent(job.host(), number -> new SimulatedHost(number, client, url)));
+      URI httpUrl = config.listeners().http() == null ? null : getLoopbackUrl();
+      events.forEach(event ->
+          hosts.computeIfAbsent(
+              event.host(), number -> new SimulatedHost(number, client, url, httpUrl)));
+      TarPeer peer = new TarPeer();
+      history.setObserver(peer::addRecord);
       long firstSequence = Tasks.retryTransient(client::readMain).sequence();
       long idleStartMicros = startMicros - TimeUnit.MICROSECONDS.convert(IDLE_PERIOD);
       long warmUpMicros =
@@ -162,8 +178,13 @@ public final class MachineReplay {
       runner.prepareHosts(hosts.values(), totals.maxLag());
       try (Replay replay =
           new Replay(runner, startMicros, MAX_JOB_COUNT, options.largeJobAccess())) {
-        for (TraceEvent.Job job : jobs) {
-          replay.startJob(requireNonNull(hosts.get(job.host())), job);
+        for (TraceEvent.OnHost event : events) {
+          SimulatedHost host = requireNonNull(hosts.get(event.host()));
+          switch (event) {
+            case TraceEvent.Job job -> replay.startJob(host, job);
+            case TraceEvent.Replacement replacement ->
+                replay.startReplacement(host, replacement, _ -> replaceNode());
+          }
         }
         replay.drain();
       }
@@ -173,6 +194,35 @@ public final class MachineReplay {
         RunClock.sleepUntil(getEndMicros() + HistoryChecker.AUDIT_DELAY_MICROS);
         MainAudit.auditMain(client, history, firstSequence);
       }
+      if (options.tarPeerCount() > 0) {
+        // The peer's checkouts must not load the other machines' last jobs.
+        RunClock.sleepUntil(getEndMicros() + HistoryChecker.AUDIT_DELAY_MICROS);
+        peer.repeatJobs(
+            options.tarPeerCount(),
+            processes,
+            number -> requireNonNull(hosts.get(number)),
+            history);
+      }
+    }
+  }
+
+  private void replaceNode() throws IOException, InterruptedException {
+    int exitCode =
+        new ProcessBuilder("/bin/sh", "-c", requireNonNull(options.replaceCommand()))
+            .inheritIO()
+            .start()
+            .waitFor();
+    if (exitCode != 0) {
+      throw new IOException("the replace command had exit_code=" + exitCode);
+    }
+    NodeMonitor monitor = new NodeMonitor(getLoopbackUrl(), options.token());
+    Deadline deadline = Deadline.after(READY_TIMEOUT);
+    while (!monitor.isReady()) {
+      if (deadline.isExpired()) {
+        throw new IOException(
+            "the new node was not ready after " + READY_TIMEOUT.toSeconds() + " s");
+      }
+      Thread.sleep(READY_POLL_INTERVAL);
     }
   }
 
@@ -213,7 +263,7 @@ public final class MachineReplay {
               tier,
               config.region(),
               new NodeMonitor(getLoopbackUrl(), options.token())::readCounters,
-              Duration.ofSeconds(jobs.isEmpty() ? 1 : HOST_SCRAPE_PERIOD_SECONDS)));
+              Duration.ofSeconds(events.isEmpty() ? 1 : HOST_SCRAPE_PERIOD_SECONDS)));
     }
     return sources;
   }

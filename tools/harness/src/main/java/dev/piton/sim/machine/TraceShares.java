@@ -27,18 +27,25 @@ public final class TraceShares {
    *
    * @param auditor the node that records the faults and reads main back
    */
-  record Totals(long durationMicros, long jobCount, int maxLag, String auditor, String cluster) {
+  record Totals(
+      long durationMicros,
+      long jobCount,
+      long replacementCount,
+      int maxLag,
+      String auditor,
+      String cluster) {
     static Totals of(TraceSummary summary, DeployedHosts hosts) {
       return new Totals(
           summary.getDurationMicros(),
           summary.getJobCount(),
+          summary.getReplacementCount(),
           summary.getMaxLag(),
           hosts.getNodeName(summary.getFirstJobHost()),
           hosts.describeNodes());
     }
 
     String getNodeName(TraceEvent event, DeployedHosts hosts) {
-      return event instanceof TraceEvent.Job job ? hosts.getNodeName(job.host()) : auditor;
+      return event instanceof TraceEvent.OnHost local ? hosts.getNodeName(local.host()) : auditor;
     }
   }
 
@@ -85,8 +92,8 @@ public final class TraceShares {
     List<TraceEvent> events = new ArrayList<>();
     Consumer<TraceEvent> collector =
         event -> {
-          if (!(event instanceof TraceEvent.Job job)
-              || hosts.getNodeName(job.host()).equals(node)) {
+          if (!(event instanceof TraceEvent.OnHost local)
+              || hosts.getNodeName(local.host()).equals(node)) {
             events.add(event);
           }
         };
@@ -111,7 +118,11 @@ public final class TraceShares {
     Path file = Files.exists(plain) ? plain : Path.of(plain + ".gz");
     List<TraceEvent> events = new ArrayList<>();
     if (Files.exists(file)) {
-      TraceSummary.of(file, events::add);
+      try (TraceReader reader = new TraceReader(file)) {
+        for (TraceEvent event = reader.readEvent(); event != null; event = reader.readEvent()) {
+          events.add(event);
+        }
+      }
     }
     return events;
   }

@@ -11,10 +11,6 @@ public record JobContainer(Path tool, Path distribution) {
   private static final String PRIVATE_DIRECTORY = "/tmp";
   private static final String SOCKET_SCHEME = "unix://";
 
-  static JobContainer of(Path executable) throws IOException {
-    return of(executable, executable);
-  }
-
   /**
    * The tool comes from the distribution of {@code simulator}, and runs that of {@code executable}.
    */
@@ -30,10 +26,16 @@ public record JobContainer(Path tool, Path distribution) {
         .forEach(name -> variables.put(name, PRIVATE_DIRECTORY));
   }
 
-  /** The job sees the distribution, {@code jobDirectory} and the socket of {@code url}. */
+  /**
+   * The job sees the distribution, the simulator's tools, {@code jobDirectory} and the socket of
+   * {@code url}.
+   */
   public List<String> wrapCommand(List<String> command, Path jobDirectory, String url) {
     List<String> wrapped =
         new ArrayList<>(List.of(tool.toString(), distribution.toString(), jobDirectory.toString()));
+    if (!tool.startsWith(distribution)) {
+      wrapped.add(String.valueOf(tool.getParent()));
+    }
     if (url.startsWith(SOCKET_SCHEME)) {
       Path socket = Path.of(url.substring(SOCKET_SCHEME.length()));
       // Through its directory a job also reaches the socket of a node that restarts meanwhile.

@@ -10,14 +10,17 @@ import dev.piton.sim.history.HistoryRecord.Call;
 import dev.piton.sim.history.HistoryRecord.Job;
 import dev.piton.sim.history.HistoryRecord.Phase;
 import dev.piton.sim.history.HistoryRecord.Position;
+import dev.piton.sim.history.HistoryRecord.Replacement;
 import dev.piton.sim.history.HistoryRecord.Watch;
 import dev.piton.sim.history.HistoryWriter;
 import dev.piton.sim.history.Outcome;
 import dev.piton.sim.trace.TraceEvent;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 
 /** Runs one job at a time on the calling thread, and records it. Thread-safe. */
 public final class JobRunner {
@@ -76,6 +79,35 @@ public final class JobRunner {
     }
     history.writeRecord(record);
     return record.call().outcome();
+  }
+
+  /** Replaces the node of {@code host}, whose jobs have ended, and records that. */
+  void replaceHost(
+      SimulatedHost host,
+      TraceEvent.Replacement event,
+      long dueMicros,
+      Replay.HostReplacer replacer) {
+    long drainedMicros = RunClock.readMicros();
+    String error = null;
+    try {
+      replacer.replaceHost(host);
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      error = Objects.requireNonNullElse(e.getMessage(), e.toString());
+    }
+    long readyMicros = RunClock.readMicros();
+    List<SimulatedHost> replaced =
+        fleet.stream()
+            .filter(other -> other.getMachineName().equals(host.getMachineName()))
+            .toList();
+    replaced.forEach(SimulatedHost::markCold);
+    history.writeRecord(
+        new Replacement(
+            replaced.stream().map(SimulatedHost::getNumber).toList(),
+            dueMicros,
+            drainedMicros,
+            readyMicros,
+            Math.max(readyMicros, dueMicros + event.durationMillis() * 1000),
+            error));
   }
 
   /** Records a job that the load generator could not start. */

@@ -60,6 +60,13 @@ public final class ProcessReadExecutor implements ReadExecutor, AutoCloseable {
       exit 4
       """;
 
+  /** Takes the executable, the revision and the paths. */
+  private static final String ARCHIVE_SCRIPT =
+      """
+      revision=$1; shift
+      "$0" checkout --rev "$revision" -- source "$@" >/dev/null && tar -cf selection.tar --exclude=./.piton -C source .
+      """;
+
   /** The process exited with code 1: the path is absent, or the request is invalid. */
   static final class RejectedException extends IOException {
     private static final long serialVersionUID = 1;
@@ -89,6 +96,10 @@ public final class ProcessReadExecutor implements ReadExecutor, AutoCloseable {
     }
   }
 
+  /** One repetition of a large job by {@link #runTar}. */
+  record TarRun(long durationMicros, long digest) {}
+
+  private final Path simulator;
   private final Path executable;
   private final boolean usesMounts;
   private final @Nullable JobContainer container;
@@ -109,11 +120,16 @@ public final class ProcessReadExecutor implements ReadExecutor, AutoCloseable {
                     task.run();
                   }));
 
-  /** Creates {@code workDirectory}, which {@link #close} deletes. */
-  public ProcessReadExecutor(Path executable, JobMode jobMode, String token, Path workDirectory)
+  /**
+   * Creates {@code workDirectory}, which {@link #close} deletes. Jobs run {@code executable}, with
+   * the tools of {@code simulator}'s distribution.
+   */
+  public ProcessReadExecutor(
+      Path simulator, Path executable, JobMode jobMode, String token, Path workDirectory)
       throws IOException, InterruptedException {
+    this.simulator = simulator;
     this.executable = executable.toRealPath();
-    container = jobMode == JobMode.PROCESS ? null : JobContainer.of(executable);
+    container = jobMode == JobMode.PROCESS ? null : JobContainer.of(simulator, executable);
     usesMounts = jobMode == JobMode.MOUNT;
     Map<String, String> variables = new HashMap<>(System.getenv());
     variables.put("PITON_TOKEN", token);
@@ -160,17 +176,21 @@ public final class ProcessReadExecutor implements ReadExecutor, AutoCloseable {
   public Inspection runRead(
       SimulatedHost host, Repository repository, TraceEvent.Read read, @Nullable ChangesetId pinned)
       throws IOException, InterruptedException {
-    Path jobDirectory =
-        Files.createDirectory(workDirectory.resolve(Long.toString(jobCounter.incrementAndGet())));
+    Path jobDirectory = createJobDirectory();
     ReadPlan plan = read.plan();
-    List<String> command = beginCommand(read, pinned);
-    if (plan == null || plan.via() != ReadPlan.Access.LAZY_MOUNT) {
-      read.paths().forEach(path -> command.add(path.isEmpty() ? "." : path));
+    List<String> command =
+        plan != null && plan.via().isGit()
+            ? GitJob.buildCommand(plan.via(), host.getHttpUrl(), read.paths())
+            : beginCommand(read, pinned);
+    if (plan == null
+        || plan.via() == ReadPlan.Access.CHECKOUT
+        || plan.via() == ReadPlan.Access.MOUNT) {
+      command.addAll(toArguments(read.paths()));
     }
     // A mount outside a container would outlive its job.
     JobContainer jobContainer =
         container == null && plan != null && plan.via().isMount()
-            ? JobContainer.of(executable)
+            ? JobContainer.of(simulator, executable)
             : container;
     int exitCode;
     runningJobCount.incrementAndGet();
@@ -178,9 +198,7 @@ public final class ProcessReadExecutor implements ReadExecutor, AutoCloseable {
       exitCode =
           runCommand(
               jobContainer,
-              plan == null
-                  ? command
-                  : LargeJob.wrapCommand(executable, plan, read.paths(), command),
+              plan == null ? command : LargeJob.wrapCommand(simulator, plan, read.paths(), command),
               host.getUrl(),
               jobDirectory);
     } finally {
@@ -205,9 +223,48 @@ public final class ProcessReadExecutor implements ReadExecutor, AutoCloseable {
     }
   }
 
+  private Path createJobDirectory() throws IOException {
+    return Files.createDirectory(
+        workDirectory.resolve(Long.toString(jobCounter.incrementAndGet())));
+  }
+
+  private static List<String> toArguments(List<String> paths) {
+    return paths.stream().map(path -> path.isEmpty() ? "." : path).toList();
+  }
+
+  /** Archives a selection, and then times a job that extracts that archive and reads it. */
+  TarRun runTar(SimulatedHost host, ReadPlan plan, List<String> paths, String revision)
+      throws IOException, InterruptedException {
+    Path directory = createJobDirectory();
+    try {
+      List<String> archiver =
+          new ArrayList<>(
+              List.of("/bin/sh", "-c", ARCHIVE_SCRIPT, executable.toString(), revision));
+      archiver.addAll(toArguments(paths));
+      runSuccessfully(archiver, host, directory);
+      Files.createDirectory(directory.resolve(LargeJob.DIRECTORY));
+      List<String> extractor =
+          List.of("tar", "-xf", "selection.tar", "--no-same-owner", "-C", LargeJob.DIRECTORY);
+      long startMicros = RunClock.readMicros();
+      runSuccessfully(LargeJob.wrapCommand(simulator, plan, paths, extractor), host, directory);
+      LargeJob.Result result = LargeJob.readResult(directory.resolve(ProcessSpawner.OUTPUT_FILE));
+      return new TarRun(result.endMicros() - startMicros, result.response().digest());
+    } finally {
+      FileOperations.deleteRecursively(directory);
+    }
+  }
+
+  private void runSuccessfully(List<String> command, SimulatedHost host, Path directory)
+      throws IOException, InterruptedException {
+    int exitCode = runCommand(container, command, host.getUrl(), directory);
+    if (exitCode != 0) {
+      throw new IOException("exit_code=" + exitCode + ": " + readError(directory));
+    }
+  }
+
   /** Returns the command line without the paths. */
   private List<String> beginCommand(TraceEvent.Read read, @Nullable ChangesetId pinned) {
-    if (usesMounts && read.operation() == Operation.CHECKOUT) {
+    if (usesMounts && read.operation() == Operation.CHECKOUT && read.plan() == null) {
       return new ArrayList<>(
           List.of(
               "/bin/sh",

@@ -54,7 +54,10 @@ record ReadRunner(ReadExecutor reads, KnownChangesets knownChangesets) {
   }
 
   private @Nullable Long findPinnedSequence(JobAttempt attempt, TraceEvent.Read read) {
-    return read.lag() == null ? null : knownChangesets.subtractLag(attempt.getHost(), read.lag());
+    // Git names no changeset, so it always reads main.
+    return read.lag() == null || (read.plan() != null && read.plan().via().isGit())
+        ? null
+        : knownChangesets.subtractLag(attempt.getHost(), read.lag());
   }
 
   private static Read createFailedRead(Call call, TraceEvent.Read read, @Nullable Long pinned) {

@@ -4,9 +4,13 @@ import dev.piton.sim.history.HistoryRecord.Phase;
 import dev.piton.sim.trace.Operation;
 import dev.piton.sim.trace.ReadPlan.Access;
 import dev.piton.sim.trace.TraceEvent;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -15,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Starts each job when it is due, however long earlier jobs take: the load is open-loop. One thread
- * calls {@link #startJob} in trace order and then {@link #drain}.
+ * calls {@link #startJob} and {@link #startReplacement} in trace order, and then {@link #drain}.
  */
 public final class Replay implements AutoCloseable {
   private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(2);
@@ -24,14 +28,26 @@ public final class Replay implements AutoCloseable {
   /** Each may hold 1 GB of disk until its files are deleted. */
   private static final int MAX_LARGE_JOBS_PER_HOST = 16;
 
+  /** Stops a host's node and deletes its state. Returns once the new node is ready. */
+  public interface HostReplacer {
+    void replaceHost(SimulatedHost host) throws IOException, InterruptedException;
+  }
+
+  /** A node, which several hosts of the trace may share. */
+  private static final class Machine {
+    final Semaphore largeJobPermits = new Semaphore(MAX_LARGE_JOBS_PER_HOST);
+
+    /** Jobs and replacements that may not have ended. */
+    final List<CompletableFuture<?>> tasks = new ArrayList<>();
+
+    CompletableFuture<?> lastReplacement = CompletableFuture.completedFuture(null);
+  }
+
   private final JobRunner runner;
-  private final @Nullable Access largeJobAccess;
-
-  /** By {@link SimulatedHost#getMachineName}. */
-  private final Map<String, Semaphore> largeJobPermits = new HashMap<>();
-
   private final long startMicros;
   private final Semaphore permits;
+  private final @Nullable Access largeJobAccess;
+  private final Map<String, Machine> machines = new HashMap<>();
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
 
   /**
@@ -42,44 +58,80 @@ public final class Replay implements AutoCloseable {
    */
   public Replay(
       JobRunner runner, long startMicros, int maxJobCount, @Nullable Access largeJobAccess) {
-    this.largeJobAccess = largeJobAccess;
     this.runner = runner;
     this.startMicros = startMicros;
+    this.largeJobAccess = largeJobAccess;
     permits = new Semaphore(maxJobCount);
   }
 
-  /** Blocks until the job is due, and starts it. */
+  /** Blocks until the job is due, and starts it. It waits for a replacement of its host. */
   public void startJob(SimulatedHost host, TraceEvent.Job tracedJob) throws InterruptedException {
+    boolean isLarge = tracedJob.operation() == Operation.LARGE;
     TraceEvent.Job job =
-        largeJobAccess != null && tracedJob instanceof TraceEvent.Read read && read.plan() != null
+        isLarge
+                && largeJobAccess != null
+                && tracedJob instanceof TraceEvent.Read read
+                && read.plan() != null
             ? read.withPlan(read.plan().withAccess(largeJobAccess))
             : tracedJob;
     long dueMicros = startMicros + job.atMicros();
     RunClock.sleepUntil(dueMicros);
+    Machine machine = getMachine(host);
     if (!permits.tryAcquire()) {
       runner.skipJob(host, job, dueMicros, "the load generator has too many jobs in flight");
-      return;
-    }
-    Semaphore hostPermits =
-        job.operation() == Operation.LARGE
-            ? largeJobPermits.computeIfAbsent(
-                host.getMachineName(), _ -> new Semaphore(MAX_LARGE_JOBS_PER_HOST))
-            : null;
-    if (hostPermits != null && !hostPermits.tryAcquire()) {
+    } else if (isLarge && !machine.largeJobPermits.tryAcquire()) {
       permits.release();
       runner.skipJob(host, job, dueMicros, "the host has too many large jobs in flight");
-      return;
+    } else {
+      var _ =
+          startTask(
+              machine,
+              machine.lastReplacement,
+              () -> {
+                try {
+                  runner.runJob(host, job, Phase.REPLAY, dueMicros);
+                } finally {
+                  permits.release();
+                  machine.largeJobPermits.release(isLarge ? 1 : 0);
+                }
+              });
     }
+  }
+
+  /** Blocks until {@code event} is due. The host is replaced once its earlier jobs have ended. */
+  public void startReplacement(
+      SimulatedHost host, TraceEvent.Replacement event, HostReplacer replacer)
+      throws InterruptedException {
+    long dueMicros = startMicros + event.atMicros();
+    RunClock.sleepUntil(dueMicros);
+    Machine machine = getMachine(host);
+    machine.lastReplacement =
+        startTask(
+            machine,
+            CompletableFuture.allOf(machine.tasks.toArray(CompletableFuture<?>[]::new)),
+            () -> runner.replaceHost(host, event, dueMicros, replacer));
+  }
+
+  private Machine getMachine(SimulatedHost host) {
+    return machines.computeIfAbsent(host.getMachineName(), _ -> new Machine());
+  }
+
+  /** The result completes normally once {@code task} has ended in any way. */
+  private CompletableFuture<?> startTask(
+      Machine machine, CompletableFuture<?> predecessor, Runnable task) {
+    CompletableFuture<?> end = new CompletableFuture<>();
+    machine.tasks.removeIf(CompletableFuture::isDone);
+    machine.tasks.add(end);
     executor.execute(() -> {
       try {
-        runner.runJob(host, job, Phase.REPLAY, dueMicros);
+        // An interrupt ends the predecessor too, and stays pending for the task.
+        predecessor.join();
+        task.run();
       } finally {
-        permits.release();
-        if (hostPermits != null) {
-          hostPermits.release();
-        }
+        end.complete(null);
       }
     });
+    return end;
   }
 
   /** Waits for the jobs in flight. Those that do not end in time are recorded as timeouts. */

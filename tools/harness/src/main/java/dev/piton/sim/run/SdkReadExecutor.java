@@ -41,6 +41,9 @@ public final class SdkReadExecutor implements ReadExecutor {
       Repository repository,
       TraceEvent.Read read,
       @Nullable ChangesetId pinned) {
+    if (read.plan() != null && read.plan().via().isGit()) {
+      throw new IllegalArgumentException("a Git job needs --jobs process or container");
+    }
     List<RepositoryPath> paths = read.paths().stream().map(RepositoryPath::of).toList();
     if (read.operation().selectsPaths()) {
       HashingSink sink = new HashingSink();

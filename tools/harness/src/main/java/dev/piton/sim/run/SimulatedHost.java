@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.piton.api.Repository;
 import dev.piton.api.query.Queries;
 import dev.piton.query.RepositoryQueries;
+import java.net.URI;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedHost {
   private final int number;
   private final @Nullable String url;
+  private final @Nullable URI httpUrl;
   private final AtomicLong lastSeenSequence = new AtomicLong();
   private volatile @Nullable Repository repository;
   private volatile CountDownLatch resumed = new CountDownLatch(0);
@@ -28,6 +30,13 @@ public final class SimulatedHost {
    * @param url for jobs that are processes; null if the host's cache is in this process
    */
   public SimulatedHost(int number, Repository repository, @Nullable String url) {
+    this(number, repository, url, null);
+  }
+
+  /** {@code httpUrl} is the same node's loopback listener, for Git. */
+  public SimulatedHost(
+      int number, Repository repository, @Nullable String url, @Nullable URI httpUrl) {
+    this.httpUrl = httpUrl;
     this.number = number;
     this.repository = repository;
     this.url = url;
@@ -77,6 +86,10 @@ public final class SimulatedHost {
     return url == null ? Integer.toString(number) : url;
   }
 
+  URI getHttpUrl() {
+    return requireNonNull(httpUrl, "the host has no HTTP listener on loopback");
+  }
+
   String getUrl() {
     return requireNonNull(url, "the host has no URL");
   }
@@ -91,6 +104,10 @@ public final class SimulatedHost {
 
   boolean isCold() {
     return cold;
+  }
+
+  void markCold() {
+    cold = true;
   }
 
   void markWarm() {

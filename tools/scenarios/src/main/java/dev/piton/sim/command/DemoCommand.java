@@ -9,6 +9,7 @@ import dev.piton.sim.generate.RepositoryShape;
 import dev.piton.sim.generate.TraceGenerator;
 import dev.piton.sim.generate.TraceShape;
 import dev.piton.sim.generate.Workload;
+import dev.piton.sim.local.CacheLimits;
 import dev.piton.sim.local.LocalSimulation;
 import dev.piton.sim.local.SimulationOptions;
 import dev.piton.sim.network.RegionDelays;
@@ -75,7 +76,8 @@ public final class DemoCommand implements Subcommand {
               WARM_UP,
               JobMode.SDK,
               null,
-              null,
+              0,
+              CacheLimits.DEFAULT,
               null),
           steps);
       Report report =

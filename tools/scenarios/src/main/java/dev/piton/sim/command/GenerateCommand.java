@@ -106,6 +106,18 @@ final class GenerateCommand implements Subcommand {
   double largeJobRateFactor = 1;
 
   @Option(
+      names = "--replaced-hosts",
+      paramLabel = "FRACTION",
+      description = "The hosts that are replaced each minute (default: 0.1 in full, otherwise 0).")
+  @Nullable Double replacedFraction;
+
+  @Option(
+      names = "--git-jobs",
+      paramLabel = "FRACTION",
+      description = "The small checkouts of main that stock Git makes (default: 0).")
+  double gitFraction;
+
+  @Option(
       names = "--merge-rate",
       paramLabel = "N",
       description = "Merges per second, instead of each trace's own.")
@@ -120,7 +132,14 @@ final class GenerateCommand implements Subcommand {
     JgitEnvironment.install(1);
     TraceShape traceShape =
         new TraceShape(
-            seed, hostCount, durationSeconds, jobRateFactor, mergesPerSecond, largeJobRateFactor);
+            seed,
+            hostCount,
+            durationSeconds,
+            jobRateFactor,
+            mergesPerSecond,
+            largeJobRateFactor,
+            replacedFraction,
+            gitFraction);
     RepositoryShape shape =
         RepositoryShape.ofScale(seed, scale, smallContents)
             .withMaxChangeFileCount(maxChangeFileCount);

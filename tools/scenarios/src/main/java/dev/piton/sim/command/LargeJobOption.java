@@ -7,14 +7,21 @@ import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.TypeConversionException;
 
-/** The option of {@code run} and {@code replay} that overrides how large jobs get their files. */
+/** The options of {@code run} and {@code replay} for large jobs. */
 final class LargeJobOption {
   @Option(
       names = "--large-jobs",
       paramLabel = "VIA",
       converter = AccessConverter.class,
-      description = "checkout, mount or lazy-mount for every large job (default: as in the trace).")
+      description =
+          "checkout, mount, lazy-mount, git-hint, git-view or git-plain for every large job (default: as in the trace).")
   @Nullable Access access;
+
+  @Option(
+      names = "--tar-peer",
+      paramLabel = "N",
+      description = "Afterwards, repeat N of this machine's large jobs with `tar x` (default: 0).")
+  int tarPeerCount;
 
   static final class AccessConverter implements ITypeConverter<Access> {
     @Override

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
@@ -71,6 +72,19 @@ final class ReplayCommand implements Subcommand {
   @Mixin LargeJobOption largeJobs;
 
   @Option(
+      names = "--replace-command",
+      paramLabel = "COMMAND",
+      description =
+          "For a trace that replaces hosts: a shell command that stops this node, deletes its data, and starts it in the background.")
+  @Nullable String replaceCommand;
+
+  @Option(
+      names = "--executable",
+      paramLabel = "FILE",
+      description = "The bin/piton that jobs run, such as another release's (default: this one).")
+  @Nullable Path executable;
+
+  @Option(
       names = "--warm-up",
       paramLabel = "SECONDS",
       description = "Untimed load, as far as it fits before the start (default: 30).")
@@ -116,6 +130,7 @@ final class ReplayCommand implements Subcommand {
           MachineReplay.runShare(
               new MachineOptions(
                   invocation.getExecutable(),
+                  Objects.requireNonNullElse(executable, invocation.getExecutable()),
                   deployment,
                   node,
                   token,
@@ -126,6 +141,8 @@ final class ReplayCommand implements Subcommand {
                   Duration.ofSeconds(Math.max(0, warmUpSeconds)),
                   jobMode,
                   largeJobs.access,
+                  largeJobs.tarPeerCount,
+                  replaceCommand,
                   clockListener,
                   clockReferences));
       ReportOptions.createStepPrinter(invocation)

@@ -4,6 +4,7 @@ import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.Subcommand;
 import dev.piton.git.JgitEnvironment;
 import dev.piton.sim.InvalidInputException;
+import dev.piton.sim.local.CacheLimits;
 import dev.piton.sim.local.LocalSimulation;
 import dev.piton.sim.local.SimulationOptions;
 import dev.piton.sim.network.RegionDelays;
@@ -109,8 +110,22 @@ final class RunCommand implements Subcommand {
   @Option(
       names = "--host-cache",
       paramLabel = "MIB",
-      description = "Per packed host (default: about a tenth of the compressed tip).")
+      description =
+          "Per host, in memory and on disk together (default for packed hosts: about a tenth of the compressed tip).")
   @Nullable Integer hostCacheMebibytes;
+
+  @Option(
+      names = "--region-memory",
+      paramLabel = "MIB",
+      description =
+          "Run each region cache in a control group of this much memory plus 1 GiB, page cache included.")
+  @Nullable Integer regionMemoryMebibytes;
+
+  @Option(
+      names = "--region-disk",
+      paramLabel = "MIB",
+      description = "The disk of each region cache.")
+  @Nullable Integer regionDiskMebibytes;
 
   @Option(
       names = "--warm-up",
@@ -167,7 +182,11 @@ final class RunCommand implements Subcommand {
               Duration.ofSeconds(warmUpSeconds),
               jobMode,
               largeJobs.access,
-              hostCacheMebibytes == null ? null : (long) hostCacheMebibytes << 20,
+              largeJobs.tarPeerCount,
+              new CacheLimits(
+                  toBytes(hostCacheMebibytes),
+                  toBytes(regionMemoryMebibytes),
+                  toBytes(regionDiskMebibytes)),
               maxRateP99Millis == null ? null : Duration.ofMillis(maxRateP99Millis)),
           steps);
       steps.accept("Checking the history");
@@ -176,6 +195,10 @@ final class RunCommand implements Subcommand {
               repository, List.of(historyFile), ClockAssumptions.SINGLE_CLOCK);
       output.publishReport(invocation, report, report.formatLines());
     }
+  }
+
+  private static @Nullable Long toBytes(@Nullable Integer mebibytes) {
+    return mebibytes == null ? null : (long) mebibytes << 20;
   }
 
   private RegionDelays parseDelays() {

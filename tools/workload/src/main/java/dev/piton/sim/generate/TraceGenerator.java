@@ -35,6 +35,7 @@ public final class TraceGenerator {
   /** A file that the trace added can be deleted once this many newer ones follow it. */
   private static final int MIN_ADDED_FILE_COUNT = 50;
 
+  private static final double REPLACED_FRACTION_PER_MINUTE = 0.1;
   private static final double LARGE_JOBS_PER_SECOND = 290;
   private static final int LARGE_STAMPEDE_FILE_COUNT = 10_000;
   private static final int SCATTERED_FILE_COUNT = 5000;
@@ -48,6 +49,7 @@ public final class TraceGenerator {
   private final List<List<String>> checkoutKinds;
   private final Deque<String> addedFiles = new ArrayDeque<>();
   private final FaultSchedule faults;
+  private final HostSchedule hosts;
   private TraceSegment segment;
   private @Nullable LargeSelections largeSelections;
 
@@ -57,6 +59,7 @@ public final class TraceGenerator {
     this.shape = shape;
     random = new SplittableRandom(shape.seed() * 31 + segment.workload().name().hashCode());
     faults = new FaultSchedule(random, shape.hostCount());
+    hosts = new HostSchedule(random, shape.hostCount());
     checkoutKinds = Stream.generate(this::drawCheckoutPaths).limit(CHECKOUT_KIND_COUNT).toList();
   }
 
@@ -86,6 +89,15 @@ public final class TraceGenerator {
 
   private List<TraceEvent> drawSecond(int second, int endSecond) {
     List<TraceEvent> events = new ArrayList<>();
+    hosts.beginSecond(second * 1_000_000L);
+    double replacedFraction =
+        Objects.requireNonNullElse(
+            shape.replacedFraction(),
+            segment.workload() == Workload.FULL ? REPLACED_FRACTION_PER_MINUTE : 0);
+    if (replacedFraction > 0) {
+      drawArrivals(second, replacedFraction * shape.hostCount() / 60)
+          .forEach(atMicros -> hosts.drawReplacement(atMicros).ifPresent(events::add));
+    }
     double fleetFactor = shape.jobRateFactor() * shape.hostCount() / 1000;
     double largeFactor = shape.largeJobRateFactor() * segment.largeJobRateFactor();
     for (long atMicros : drawArrivals(second, segment.workload().jobsPerSecond * fleetFactor)) {
@@ -158,7 +170,16 @@ public final class TraceGenerator {
     Operation operation =
         percentile < 60 ? Operation.CHECKOUT : percentile < 90 ? Operation.CAT : Operation.BLAME;
     List<String> selected = operation == Operation.CHECKOUT ? paths : List.of(file);
-    return new TraceEvent.Read(atMicros, drawHost(), operation, selected, lag, label);
+    boolean usesGit =
+        operation == Operation.CHECKOUT
+            && lag == null
+            && shape.gitFraction() > 0
+            && random.nextDouble() < shape.gitFraction();
+    ReadPlan plan =
+        usesGit
+            ? new ReadPlan(ReadPlan.Pattern.ALL, pickUniform(ReadPlan.Access.GIT_CHOICES), 0)
+            : null;
+    return new TraceEvent.Read(atMicros, drawHost(), operation, selected, lag, label, plan);
   }
 
   private List<String> drawCheckoutPaths() {
@@ -319,7 +340,7 @@ public final class TraceGenerator {
   }
 
   private int drawHost() {
-    return random.nextInt(shape.hostCount());
+    return hosts.drawHost();
   }
 
   private <T> T pickUniform(List<T> items) {

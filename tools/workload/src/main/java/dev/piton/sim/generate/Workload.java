@@ -10,7 +10,10 @@ public enum Workload {
   BUSY(290, 5, 0),
   /** The peak of small jobs alone. */
   PEAK(5000, 50, 5000),
-  /** The complete peak: also large jobs, and a land of 5,000 scattered files each minute. */
+  /**
+   * The complete peak: also large jobs, replaced hosts, and a land of 5,000 scattered files each
+   * minute.
+   */
   FULL(5000, 50, 5000),
   /** Almost nothing but stampedes. */
   STAMPEDE(50, 0.5, 5000),

@@ -1,5 +1,6 @@
 package dev.piton.sim.trace;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +29,19 @@ public record ReadPlan(Pattern reads, Access via, int sample) {
     /** A mount that names the selection, which is then fetched ahead. */
     MOUNT,
     /** A mount that names no path. */
-    LAZY_MOUNT;
+    LAZY_MOUNT,
+    /** A sparse clone by stock Git, from a URL that names the selection. */
+    GIT_HINT,
+    /** A clone of a view that has only the selection. */
+    GIT_VIEW,
+    /** A sparse clone from the repository's URL. */
+    GIT_PLAIN;
+
+    public static final List<Access> GIT_CHOICES = List.of(GIT_HINT, GIT_VIEW, GIT_PLAIN);
+
+    public boolean isGit() {
+      return GIT_CHOICES.contains(this);
+    }
 
     public boolean isMount() {
       return this == MOUNT || this == LAZY_MOUNT;
@@ -42,6 +55,11 @@ public record ReadPlan(Pattern reads, Access via, int sample) {
   /** Returns null if the job reads every file. */
   public @Nullable Integer findSample() {
     return reads == Pattern.ALL ? null : sample;
+  }
+
+  /** Returns {@code READS/VIA}. */
+  public String describeKind() {
+    return reads.getWireName() + "/" + via.getWireName();
   }
 
   public ReadPlan withAccess(Access access) {

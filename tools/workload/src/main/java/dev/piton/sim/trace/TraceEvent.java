@@ -13,9 +13,13 @@ public sealed interface TraceEvent {
   /** When the event is due, in microseconds from the start of the replay. */
   long atMicros();
 
-  /** Work that one host does. */
-  sealed interface Job extends TraceEvent {
+  /** An event of one host. */
+  sealed interface OnHost extends TraceEvent {
     int host();
+  }
+
+  /** Work that one host does. */
+  sealed interface Job extends OnHost {
 
     Operation operation();
 
@@ -28,7 +32,7 @@ public sealed interface TraceEvent {
    *
    * @param paths exactly one for cat and blame; for a checkout, none means everything
    * @param lag null reads main; otherwise the distance behind the last tip that the host saw
-   * @param plan present exactly for a large job
+   * @param plan present for a large job, and for a checkout that says how it gets its files
    */
   record Read(
       long atMicros,
@@ -134,6 +138,13 @@ public sealed interface TraceEvent {
       return Operation.MERGE;
     }
   }
+
+  /**
+   * The host finishes its jobs, and a new one with an empty cache takes its number.
+   *
+   * @param durationMillis for how long the trace gives it no job
+   */
+  record Replacement(long atMicros, int host, long durationMillis) implements OnHost {}
 
   /**
    * A fault that is undone after {@code durationMillis}.

@@ -101,6 +101,10 @@ public final class TraceReader implements AutoCloseable {
     if (fields.getString("op").strip().equalsIgnoreCase("fault")) {
       return parseFault(atMicros, fields);
     }
+    if (fields.getString("op").strip().equalsIgnoreCase("replace")) {
+      return new TraceEvent.Replacement(
+          atMicros, fields.getInt("host", MAX_HOST_COUNT - 1), parseDuration(fields));
+    }
     Operation operation = fields.getEnum("op", Operation.class);
     int host = fields.getInt("host", MAX_HOST_COUNT - 1);
     String label = fields.findString("label");
@@ -129,12 +133,20 @@ public final class TraceReader implements AutoCloseable {
         paths,
         lag,
         label,
-        operation == Operation.LARGE ? parsePlan(fields) : null);
+        operation == Operation.LARGE || (operation == Operation.CHECKOUT && fields.has("via"))
+            ? parsePlan(fields)
+            : null);
+  }
+
+  private static long parseDuration(TraceFields fields) {
+    return fields.has("duration_ms") ? (long) fields.getNumber("duration_ms", MAX_TIME_MILLIS) : 0;
   }
 
   private static ReadPlan parsePlan(TraceFields fields) {
     return new ReadPlan(
-        fields.getEnum("reads", ReadPlan.Pattern.class),
+        fields.has("reads")
+            ? fields.getEnum("reads", ReadPlan.Pattern.class)
+            : ReadPlan.Pattern.ALL,
         fields.getEnum("via", ReadPlan.Access.class),
         fields.has("sample") ? fields.getInt("sample", ReadPlan.SAMPLE_COUNT - 1) : 0);
   }
@@ -154,7 +166,7 @@ public final class TraceReader implements AutoCloseable {
         atMicros,
         action,
         parseTarget(action, fields),
-        fields.has("duration_ms") ? (long) fields.getNumber("duration_ms", MAX_TIME_MILLIS) : 0,
+        parseDuration(fields),
         fields.has("direction") ? fields.getEnum("direction", Direction.class) : Direction.BOTH,
         action == FaultAction.SLOW ? (long) fields.getNumber("delay_ms", MAX_DELAY_MILLIS) : 0,
         action == FaultAction.STEP_CLOCK

@@ -16,6 +16,7 @@ public final class TraceSummary {
   private final List<TraceEvent.Fault> faults = new ArrayList<>();
   private long jobCount;
   private long readCount;
+  private long replacementCount;
   private long durationMicros;
   private int maxLag;
   private int firstJobHost;
@@ -47,6 +48,10 @@ public final class TraceSummary {
       case TraceEvent.Read read -> addJob(read, read.lag() == null ? 0 : read.lag());
       case TraceEvent.Merge merge -> addJob(merge, merge.baseLag());
       case TraceEvent.Watch watch -> addJob(watch, watch.lag());
+      case TraceEvent.Replacement replacement -> {
+        hosts.add(replacement.host());
+        replacementCount++;
+      }
       case TraceEvent.Fault fault -> {
         faults.add(fault);
         if (fault.target().kind() == FaultTarget.Kind.HOST) {
@@ -78,6 +83,10 @@ public final class TraceSummary {
 
   public long getJobCount() {
     return jobCount;
+  }
+
+  public long getReplacementCount() {
+    return replacementCount;
   }
 
   public long getReadCount() {

@@ -25,6 +25,11 @@ public final class TraceWriter implements AutoCloseable {
     }
     switch (event) {
       case TraceEvent.Job job -> putJob(fields, job);
+      case TraceEvent.Replacement replacement -> {
+        fields.put("host", replacement.host());
+        fields.put("op", "replace");
+        fields.put("duration_ms", replacement.durationMillis());
+      }
       case TraceEvent.Fault fault -> {
         fields.put("op", "fault");
         fields.put("action", fault.action().getWireName());

@@ -95,6 +95,31 @@ class GeneratorTest {
   }
 
   @Test
+  void replacesATenthOfTheHostsEachMinuteAndGivesThemNoJobMeanwhile() throws IOException {
+    Path trace = directory.resolve("full.jsonl");
+    TraceGenerator.generate(
+        trace,
+        new PathCatalog(generateRepository("repo.git", SHAPE)),
+        Workload.FULL,
+        new TraceShape(1, 1000, 120, 0.02, 1.0));
+    Map<Integer, Long> resumeMicros = new HashMap<>();
+
+    TraceSummary summary =
+        TraceSummary.of(
+            trace,
+            event -> {
+              int host = ((TraceEvent.OnHost) event).host();
+              assertThat(event.atMicros())
+                  .isGreaterThanOrEqualTo(resumeMicros.getOrDefault(host, 0L));
+              if (event instanceof TraceEvent.Replacement replacement) {
+                resumeMicros.put(host, event.atMicros() + 1000 * replacement.durationMillis());
+              }
+            });
+
+    assertThat(summary.getReplacementCount()).isBetween(160L, 240L);
+  }
+
+  @Test
   void segmentsFollowEachOtherUnderTheirLabels() throws IOException {
     PathCatalog catalog = new PathCatalog(generateRepository("repo.git", SHAPE));
     Path trace = directory.resolve("segments.jsonl");
