@@ -623,6 +623,37 @@ paths:
           content:
             text/plain: {}
         default: {$ref: '#/components/responses/Error'}
+  /v1/token:
+    post:
+      operationId: exchangeToken
+      summary: Exchanges an OIDC token that a trust rule accepts for a token, as in RFC 8693. A refused one gets a 401.
+      requestBody:
+        required: true
+        content:
+          application/x-www-form-urlencoded:
+            schema:
+              type: object
+              required: [grant_type, subject_token_type, subject_token]
+              properties:
+                grant_type: {type: string, enum: ['urn:ietf:params:oauth:grant-type:token-exchange']}
+                subject_token_type: {type: string, description: 'Such as urn:ietf:params:oauth:token-type:jwt.'}
+                subject_token: {type: string}
+      responses:
+        '200':
+          description: Success.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [access_token, issued_token_type, token_type, expires_in, scope]
+                properties:
+                  access_token: {type: string}
+                  issued_token_type: {type: string}
+                  token_type: {type: string, enum: [Bearer]}
+                  expires_in: {type: integer}
+                  scope: {type: string, description: 'read, then any of draft, land and host.'}
+        default: {$ref: '#/components/responses/Error'}
+      security: []
   /healthz:
     get:
       operationId: checkHealth

@@ -35,6 +35,9 @@ public record Caller(
   /** Has no token, so a client reads with its own, and a node with its certificate. */
   public static final Caller SELF = new Caller("", Scope.READ, "");
 
+  /** The sender of a request that needs no credential. */
+  public static final Caller ANONYMOUS = new Caller("(anonymous)", Scope.READ, "");
+
   public Caller {
     if (draftKey != null && !DRAFT_KEY.matcher(draftKey).matches()) {
       throw PitonException.invalidRequest(

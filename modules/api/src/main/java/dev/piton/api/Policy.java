@@ -7,7 +7,9 @@ import dev.piton.model.Decoder;
 import dev.piton.model.Encoder;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
+import java.util.AbstractList;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,8 @@ public record Policy(
 
   /** Each change is one log entry, and one response to every node. */
   public static final int MAX_ENCODED_BYTES = 1 << 20;
+
+  public static final int MAX_RULE_COUNT = 2000;
 
   public Policy {
     rules = rules.stream().sorted(Comparator.comparing(TrustRule::name)).toList();
@@ -65,7 +69,21 @@ public record Policy(
   }
 
   public @Nullable TrustRule findRule(String name) {
-    return rules.stream().filter(rule -> rule.name().equals(name)).findFirst().orElse(null);
+    // Each request with an exchanged token searches here.
+    List<String> names =
+        new AbstractList<>() {
+          @Override
+          public String get(int index) {
+            return rules.get(index).name();
+          }
+
+          @Override
+          public int size() {
+            return rules.size();
+          }
+        };
+    int index = Collections.binarySearch(names, name);
+    return index < 0 ? null : rules.get(index);
   }
 
   /** Like every other change, it returns the next version. */

@@ -1,8 +1,10 @@
 package dev.piton.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Caller;
+import dev.piton.api.ExchangedToken;
 import dev.piton.api.Revision;
 import dev.piton.api.query.AuthorRights;
 import dev.piton.api.query.BlameResult;
@@ -30,9 +32,11 @@ import dev.piton.model.RepositoryPath;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /**
  * The Java SDK: a repository's primitives and history queries, over HTTP with failover and hedging.
@@ -224,6 +228,28 @@ public final class PitonClient extends HttpRepository implements Queries, Rewrit
    */
   public <T> T getJson(String target, Class<T> type) {
     return Json.MAPPER.readValue(router.exchange(Call.ofGet(target, Call.Kind.BULK)), type);
+  }
+
+  /** Returns a token of Piton for an OIDC token that a trust rule accepts. It needs no other. */
+  public ExchangedToken exchangeToken(String oidcToken) {
+    String form =
+        "grant_type=urn:ietf:params:oauth:grant-type:token-exchange&subject_token_type=urn:ietf:params:oauth:token-type:jwt&subject_token="
+            + URLEncoder.encode(oidcToken, UTF_8);
+    JsonNode response =
+        Json.MAPPER.readTree(
+            router.exchange(
+                Call.ofBody(
+                    "POST",
+                    "/v1/token",
+                    Call.Kind.QUERY,
+                    "application/x-www-form-urlencoded",
+                    form.getBytes(UTF_8),
+                    null)));
+    return new ExchangedToken(
+        response.path("access_token").asString(),
+        response.path("expires_in").asLong(),
+        response.path("scope").asString(),
+        "");
   }
 
   /** Sends a POST that has no method of its own here. It must be safe to repeat. */

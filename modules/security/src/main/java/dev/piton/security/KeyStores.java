@@ -71,13 +71,21 @@ public final class KeyStores {
   }
 
   static KeyStore readPemAsTrustStore(Path file, byte[] pem) {
+    try {
+      return createTrustStore(parsePem(file, pem));
+    } catch (IOException | GeneralSecurityException e) {
+      throw new ConfigException(file, "cannot trust the PEM certificate: " + e, e);
+    }
+  }
+
+  static Collection<? extends Certificate> parsePem(Path file, byte[] pem) {
     try (InputStream input = new ByteArrayInputStream(pem)) {
       Collection<? extends Certificate> certificates =
           CertificateFactory.getInstance("X.509").generateCertificates(input);
       if (certificates.isEmpty()) {
         throw new ConfigException(file, "the file holds no certificate");
       }
-      return createTrustStore(certificates);
+      return certificates;
     } catch (IOException | GeneralSecurityException e) {
       throw new ConfigException(file, "cannot read the PEM certificate: " + e, e);
     }

@@ -12,7 +12,6 @@ import dev.piton.api.Caller;
 import dev.piton.api.Scope;
 import dev.piton.config.ConfigException;
 import dev.piton.io.AtomicFiles;
-import dev.piton.model.Limits;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import java.io.IOException;
@@ -136,9 +135,7 @@ public final class TokenIssuer {
     } catch (JOSEException e) {
       throw new IllegalStateException("cannot sign with keyId=" + key.getKeyID(), e);
     }
-    String token = jwt.serialize();
-    Limits.checkLimit("token length (use fewer paths)", token.length(), TokenKeys.MAX_TOKEN_LENGTH);
-    return token;
+    return TokenKeys.serializeToken(jwt);
   }
 
   /** Returns whether a node with these keys will accept {@code token} at {@code time}. */

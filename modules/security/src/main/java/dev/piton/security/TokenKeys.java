@@ -18,6 +18,7 @@ import dev.piton.api.Scope;
 import dev.piton.api.TokenInfo;
 import dev.piton.config.ConfigException;
 import dev.piton.model.ErrorCode;
+import dev.piton.model.Limits;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import java.io.IOException;
@@ -44,6 +45,8 @@ record TokenKeys(List<ECKey> keys, List<String> revokedIds) {
   static final String ADMIN_CLAIM = "admin";
   static final String EPOCH_CLAIM = "epoch";
   static final String HOST_CLAIM = "host";
+  static final String RULE_CLAIM = "rule";
+  static final String RULE_VERSION_CLAIM = "rule_version";
 
   /** {@code iat} has whole seconds, which cannot order a token with a revocation just before it. */
   static final String ISSUE_TIME_CLAIM = "iat_ms";
@@ -91,10 +94,18 @@ record TokenKeys(List<ECKey> keys, List<String> revokedIds) {
    * any other defect. No message or cause quotes the token.
    */
   Optional<VerifiedToken> verifyToken(String token) {
+    return verifyToken(token, null);
+  }
+
+  /** Also accepts what {@code nodeTokens} does, unless that is null. */
+  Optional<VerifiedToken> verifyToken(String token, @Nullable NodeSignedTokens nodeTokens) {
     if (token.length() > MAX_TOKEN_LENGTH) {
       throw createRejection("the token is longer than " + MAX_TOKEN_LENGTH + " characters");
     }
     SignedJWT jwt = parseToken(token);
+    if (nodeTokens != null && jwt.getHeader().getX509CertChain() != null) {
+      return Optional.of(nodeTokens.verifyToken(jwt, token));
+    }
     String keyId = jwt.getHeader().getKeyID();
     return keys.stream()
         .filter(key -> key.getKeyID().equals(keyId))
@@ -117,6 +128,12 @@ record TokenKeys(List<ECKey> keys, List<String> revokedIds) {
     return new PitonException(ErrorCode.UNAUTHENTICATED, reason);
   }
 
+  static String serializeToken(SignedJWT jwt) {
+    String token = jwt.serialize();
+    Limits.checkLimit("token length (use fewer paths)", token.length(), MAX_TOKEN_LENGTH);
+    return token;
+  }
+
   static SignedJWT parseToken(String token) {
     try {
       SignedJWT jwt = SignedJWT.parse(token);
@@ -131,7 +148,7 @@ record TokenKeys(List<ECKey> keys, List<String> revokedIds) {
     throw createRejection("the token is malformed");
   }
 
-  private static VerifiedToken verifyWithKey(SignedJWT jwt, ECKey key, String token) {
+  static VerifiedToken verifyWithKey(SignedJWT jwt, ECKey key, String token) {
     try {
       if (!ALGORITHM.equals(jwt.getHeader().getAlgorithm())
           || !jwt.verify(new ECDSAVerifier(key.toECPublicKey()))) {
@@ -152,11 +169,15 @@ record TokenKeys(List<ECKey> keys, List<String> revokedIds) {
   }
 
   private static TokenInfo readInfo(JWTClaimsSet claims) throws ParseException {
+    String rule = claims.getStringClaim(RULE_CLAIM);
     return new TokenInfo(
         claims.getJWTID(),
         requireNonNullElse(claims.getLongClaim(ISSUE_TIME_CLAIM), 0L),
         Boolean.TRUE.equals(claims.getBooleanClaim(HOST_CLAIM)),
-        null);
+        rule == null
+            ? null
+            : new TokenInfo.RuleVersion(
+                rule, requireNonNullElse(claims.getLongClaim(RULE_VERSION_CLAIM), 0L)));
   }
 
   private static Scope readScope(JWTClaimsSet claims) throws ParseException {

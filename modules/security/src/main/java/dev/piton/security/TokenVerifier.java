@@ -26,6 +26,7 @@ public final class TokenVerifier {
 
   private final ReloadingFile<CachingKeys> keys;
   private final TokenKeys initialKeys;
+  private final @Nullable NodeSignedTokens nodeTokens;
   private final Set<String> revokedIds = new ConcurrentSkipListSet<>();
   private volatile List<String> listedIds = List.of();
 
@@ -37,6 +38,16 @@ public final class TokenVerifier {
    * @param earlierRevokedIds an earlier result of {@link #readRevokedKeyIds}
    */
   public TokenVerifier(Path tokenKeysFile, List<String> earlierRevokedIds) {
+    this(tokenKeysFile, earlierRevokedIds, null);
+  }
+
+  /**
+   * Also accepts the exchanged tokens that the nodes of {@code caCertificate} sign, unless it is
+   * null.
+   */
+  public TokenVerifier(
+      Path tokenKeysFile, List<String> earlierRevokedIds, @Nullable Path caCertificate) {
+    nodeTokens = caCertificate == null ? null : new NodeSignedTokens(caCertificate);
     revokedIds.addAll(earlierRevokedIds);
     this.keys = new ReloadingFile<>(tokenKeysFile, this::readKeys);
     this.initialKeys = keys.getValue().keys;
@@ -149,7 +160,7 @@ public final class TokenVerifier {
   }
 
   /** The cache is replaced with the key set, so removing a key revokes its cached tokens too. */
-  private static final class CachingKeys {
+  private final class CachingKeys {
     private final TokenKeys keys;
     private final Cache<String, VerifiedToken> cache =
         Caffeine.newBuilder()
@@ -163,7 +174,8 @@ public final class TokenVerifier {
 
     Optional<VerifiedToken> verifyToken(String token) {
       // One verification serves a stampede of jobs that share a new token.
-      return Optional.ofNullable(cache.get(token, _ -> keys.verifyToken(token).orElse(null)));
+      return Optional.ofNullable(
+          cache.get(token, _ -> keys.verifyToken(token, nodeTokens).orElse(null)));
     }
   }
 }

@@ -20,6 +20,11 @@ public final class UnverifiedTokens {
     return readClaims(token).getJWTID();
   }
 
+  /** Returns whether {@code token} is of an OIDC issuer. Piton's own have no {@code iss} claim. */
+  public static boolean hasIssuer(String token) {
+    return readClaims(token).getIssuer() != null;
+  }
+
   private static JWTClaimsSet readClaims(String token) {
     try {
       return TokenKeys.parseToken(token).getJWTClaimsSet();

@@ -19,6 +19,7 @@ import dev.piton.security.TokenVerifier;
 import dev.piton.server.access.HostEnrollment;
 import dev.piton.server.access.JoinedHosts;
 import dev.piton.server.access.PolicyFollower;
+import dev.piton.server.access.TokenExchange;
 import dev.piton.server.backup.BackupEndpoint;
 import dev.piton.server.backup.VerificationEndpoint;
 import dev.piton.server.endpoint.NodeStatus;
@@ -48,6 +49,7 @@ final class CacheBackend implements Backend {
   private final CacheRepository cache;
   private final BooleanSupplier isNodeReady;
   private final PolicyFollower policyFollower;
+  private final TokenExchange tokenExchange;
   private final JoinedHosts joinedHosts = new JoinedHosts();
   private volatile Supplier<Optional<String>> refusal = Optional::empty;
 
@@ -65,6 +67,9 @@ final class CacheBackend implements Backend {
     this.cache = cache;
     this.isNodeReady = isNodeReady;
     PolicyRecord.attachRecord(config, history, cache.getPolicies());
+    tokenExchange =
+        new TokenExchange(
+            config, cache::getPolicy, this::getTimeBounds, upstream, cache.getServices());
     policyFollower = new PolicyFollower(upstream, cache.getPolicies(), cache.getServices());
   }
 
@@ -209,6 +214,7 @@ final class CacheBackend implements Backend {
   public List<Route> getRoutes() {
     List<Route> routes = new ArrayList<>(MembershipEndpoints.createCacheRoutes(upstream));
     routes.add(BackupEndpoint.createCacheRoute(upstream));
+    routes.add(tokenExchange.createRoute());
     routes.add(VerificationEndpoint.createCacheRoute(upstream));
     return routes;
   }

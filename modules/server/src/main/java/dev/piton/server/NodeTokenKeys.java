@@ -20,7 +20,9 @@ final class NodeTokenKeys implements RevocationTracker {
 
   NodeTokenKeys(NodeConfig config) {
     record = new RevocationRecord(config.dataDirectory(), RecordFile::writeText);
-    verifier = new TokenVerifier(config.keys().tokenKeys(), record.getKeyIds());
+    verifier =
+        new TokenVerifier(
+            config.keys().tokenKeys(), record.getKeyIds(), config.keys().caCertificate());
   }
 
   TokenVerifier getVerifier() {

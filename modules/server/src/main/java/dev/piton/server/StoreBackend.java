@@ -9,6 +9,7 @@ import dev.piton.consensus.ReplicatedLog;
 import dev.piton.consensus.ReplicatedLogOptions;
 import dev.piton.consensus.jraft.Replica;
 import dev.piton.io.FileOperations;
+import dev.piton.server.access.TokenExchange;
 import dev.piton.server.backup.BackupEndpoint;
 import dev.piton.server.backup.VerificationEndpoint;
 import dev.piton.server.endpoint.NodeStatus;
@@ -50,6 +51,7 @@ final class StoreBackend implements Backend {
   private final StorePeers peers;
   private final Path checkpointsDirectory;
   private final StoreHistory history;
+  private final TokenExchange tokenExchange;
   private final StoreStatusReader status;
   private final LeadershipHandover handover;
   private final SpaceRecovery spaceRecovery;
@@ -69,6 +71,8 @@ final class StoreBackend implements Backend {
     this.spaceRecovery = spaceRecovery;
     history = new StoreHistory(config, store, mayBeginLog);
     PolicyRecord.attachRecord(config, history, store.getPolicies());
+    tokenExchange =
+        new TokenExchange(config, store::getPolicy, this::getTimeBounds, null, store.getServices());
     status = new StoreStatusReader(config, store, history, hasTokenKey);
     handover = new LeadershipHandover(store.getLog(), peers, status::readNodeStatus);
   }
@@ -160,6 +164,7 @@ final class StoreBackend implements Backend {
     List<Route> routes =
         new ArrayList<>(MembershipEndpoints.createStoreRoutes(config, store, peers));
     routes.add(history.createInitRoute());
+    routes.add(tokenExchange.createRoute());
     routes.add(
         BackupEndpoint.createStoreRoute(
             store, config.epoch(), checkpointsDirectory.resolve("backup")));

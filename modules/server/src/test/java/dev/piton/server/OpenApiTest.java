@@ -150,6 +150,7 @@ class OpenApiTest {
       checkCall("GET", target, new byte[0], 200);
     }
     checkCall("GET", "/v1/file?path=absent", new byte[0], 404);
+    checkCall("POST", "/v1/token", "grant_type=password".getBytes(UTF_8), 400);
     checkWatch("/v1/watch", "LogEntry");
     checkWatch("/v1/drafts/watch", "DraftEntry");
     checkStoreOperations();

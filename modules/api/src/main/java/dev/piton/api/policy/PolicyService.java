@@ -6,6 +6,7 @@ import dev.piton.api.Policy;
 import dev.piton.api.ServiceCall;
 import dev.piton.api.ServiceMethod;
 import dev.piton.api.ServiceRegistry;
+import dev.piton.api.TrustRule;
 import dev.piton.model.Codec;
 import java.time.Duration;
 import java.util.List;
@@ -32,8 +33,13 @@ public final class PolicyService {
   public static final ServiceMethod<String, Policy> REVOKE_SUBJECT =
       createChange("revoke-subject", Codec.STRING);
 
+  public static final ServiceMethod<TrustRule, Policy> ADD_RULE =
+      createChange("add-rule", TrustRule.CODEC);
+  public static final ServiceMethod<String, Policy> REMOVE_RULE =
+      createChange("remove-rule", Codec.STRING);
+
   public static final List<ServiceMethod<?, Policy>> CHANGES =
-      List.of(REVOKE_TOKEN, REVOKE_SUBJECT);
+      List.of(REVOKE_TOKEN, REVOKE_SUBJECT, ADD_RULE, REMOVE_RULE);
 
   private static final Duration MAX_WAIT = Duration.ofSeconds(4);
 

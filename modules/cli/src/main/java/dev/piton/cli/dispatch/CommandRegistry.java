@@ -1,6 +1,7 @@
 package dev.piton.cli.dispatch;
 
 import dev.piton.cli.access.RevokeCommand;
+import dev.piton.cli.access.TrustCommand;
 import dev.piton.cli.framework.JobArguments;
 import dev.piton.cli.framework.JobCommand;
 import dev.piton.cli.git.ExportCommand;
@@ -91,6 +92,7 @@ final class CommandRegistry {
     FACTORIES.put("deploy", () -> new DeployCommand());
     FACTORIES.put("token", () -> new TokenCommand());
     FACTORIES.put("revoke", () -> new RevokeCommand());
+    FACTORIES.put("trust", () -> new TrustCommand());
     FACTORIES.put("store", () -> new StoreCommand());
     FACTORIES.put("verify", () -> new VerifyCommand());
     FACTORIES.put("backup", () -> new BackupCommand());

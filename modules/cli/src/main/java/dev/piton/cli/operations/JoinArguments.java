@@ -34,7 +34,8 @@ final class JoinArguments {
       names = "--token-file",
       required = true,
       paramLabel = "FILE",
-      description = "A token that was issued with --host. It is read again when it changes.")
+      description =
+          "A token that was issued with --host, or an OIDC token that a rule with --host accepts. It is read again when it changes.")
   private Path tokenFile;
 
   @Option(

@@ -5,9 +5,9 @@ import dev.piton.cli.framework.CommandException;
 import dev.piton.cli.framework.ExitCode;
 import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.JsonOption;
+import dev.piton.cli.framework.PathArguments;
 import dev.piton.cli.framework.Subcommand;
 import dev.piton.cluster.ClusterAuthority;
-import dev.piton.model.RepositoryPath;
 import dev.piton.security.TokenIssuer;
 import dev.piton.security.UnverifiedTokens;
 import java.nio.file.Path;
@@ -95,21 +95,16 @@ final class TokenIssueCommand implements Subcommand {
 
   private Scope createScope() {
     if (!isAdmin) {
-      return new Scope(parsePaths("--land", landPaths), parsePaths("--draft", draftPaths), false);
+      return new Scope(
+          PathArguments.parseScopePaths("--land", landPaths),
+          PathArguments.parseScopePaths("--draft", draftPaths),
+          false);
     }
     if (!landPaths.isEmpty() || !draftPaths.isEmpty()) {
       throw new CommandException(
           ExitCode.USAGE, "--admin permits every path; omit it or --land and --draft");
     }
     return Scope.ADMIN;
-  }
-
-  private static List<RepositoryPath> parsePaths(String option, List<String> paths) {
-    // An unset shell variable must not grant the whole repository.
-    if (paths.contains("")) {
-      throw new CommandException(ExitCode.USAGE, option + " is empty; '.' is the whole repository");
-    }
-    return paths.stream().map(RepositoryPath::parseSelector).toList();
   }
 
   static final class ValidityConverter implements ITypeConverter<Duration> {

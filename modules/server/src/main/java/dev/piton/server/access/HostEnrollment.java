@@ -171,7 +171,9 @@ public final class HostEnrollment implements AutoCloseable {
     client.replaceUrls(listUrls());
     HostService.Enrollment response;
     try {
-      response = HostService.REPORT.call(client, Caller.ofToken(credential.refreshToken()), report);
+      response =
+          HostService.REPORT.call(
+              client, Caller.ofToken(credential.refreshToken(client, refusal != null)), report);
     } catch (PitonException e) {
       if (e.getCode() == ErrorCode.UNAUTHENTICATED || e.getCode() == ErrorCode.FORBIDDEN) {
         refusal = "the region rejects this host's token: " + e.getMessage();

@@ -48,7 +48,7 @@ public final class JoinedHosts {
     if (!caller.isHost()) {
       throw new PitonException(
           ErrorCode.FORBIDDEN,
-          "the token of subject=%s may not join as a host; issue it with --host"
+          "the token of subject=%s may not join as a host; it, or its rule, needs --host"
               .formatted(PitonException.quoteValue(caller.subject())));
     }
     Limits.checkLimit(

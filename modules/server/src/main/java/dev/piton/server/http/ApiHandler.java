@@ -260,7 +260,7 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
         checkedTime = authenticator.findClusterTime();
         checkedRevocationCount = authenticator.getRevocationCount();
         caller = authenticator.authenticate(request);
-        account.setPeer(Peer.CLIENT);
+        account.setPeer(caller.equals(Caller.ANONYMOUS) ? Peer.ANONYMOUS : Peer.CLIENT);
         route = router.findRoute(request.getMethod(), request.getHttpURI().getPath());
         Limits.checkLimit("Content-Length", request.getLength(), route.maxBodyBytes());
         timeout = parseTimeout(request);

@@ -157,6 +157,9 @@ public final class Authenticator {
 
   Caller identifyCaller(Request request) {
     checkCertificate(request);
+    if (Route.TOKEN_PATH.equals(request.getHttpURI().getPath())) {
+      return Caller.ANONYMOUS;
+    }
     Caller host = identifyHost(request);
     String authorization = request.getHeaders().get(HttpHeader.AUTHORIZATION);
     if (authorization != null) {

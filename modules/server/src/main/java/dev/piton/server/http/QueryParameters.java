@@ -25,8 +25,11 @@ public final class QueryParameters {
     this.values = values;
   }
 
-  /** Throws INVALID_REQUEST for malformed text and for a name outside {@code knownNames}. */
-  static QueryParameters parse(@Nullable String query, List<String> knownNames) {
+  /**
+   * Throws INVALID_REQUEST for malformed text and for a name outside {@code knownNames}, unless
+   * that is null.
+   */
+  static QueryParameters parse(@Nullable String query, @Nullable List<String> knownNames) {
     Map<String, List<String>> values = new HashMap<>();
     for (String pair : query == null ? new String[0] : query.split("&", -1)) {
       if (pair.isEmpty()) {
@@ -35,7 +38,7 @@ public final class QueryParameters {
       int separatorIndex = pair.indexOf('=');
       String name =
           decodeText("parameter", separatorIndex < 0 ? pair : pair.substring(0, separatorIndex));
-      if (!knownNames.contains(name)) {
+      if (knownNames != null && !knownNames.contains(name)) {
         throw PitonException.invalidRequest(
             "parameter=" + PitonException.quoteValue(name) + " is not one of " + knownNames);
       }
@@ -43,6 +46,18 @@ public final class QueryParameters {
       values.computeIfAbsent(name, _ -> new ArrayList<>(1)).add(value);
     }
     return new QueryParameters(values);
+  }
+
+  /**
+   * Parses a form that holds a token. Unknown names are ignored, as OAuth requires, and no error
+   * quotes it.
+   */
+  public static QueryParameters parseForm(byte[] body) {
+    try {
+      return parse(new String(body, UTF_8), null);
+    } catch (PitonException _) {
+      throw PitonException.invalidRequest("the body is not a form of percent-encoded UTF-8");
+    }
   }
 
   private static String decodeText(String name, String text) {

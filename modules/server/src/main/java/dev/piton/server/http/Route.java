@@ -21,6 +21,9 @@ public record Route(
     Endpoint endpoint) {
   static final String ID_SEGMENT = "{id}";
 
+  /** The only route that needs no credential. */
+  public static final String TOKEN_PATH = "/v1/token";
+
   /** Serves one request. Returning completes the response; throwing sends an error or aborts it. */
   @FunctionalInterface
   public interface Endpoint {

@@ -43,8 +43,9 @@ public final class RequestObserver implements Consumer<RequestRecord> {
   private final MeterRegistry registry;
   private final Map<String, EndpointMeters> metersByEndpoint = new ConcurrentHashMap<>();
   private final Map<RequestClass, Counter> shedCounters = new HashMap<>();
-  private long windowSecond;
-  private int windowLineCount;
+
+  /** An overloaded node must not spend its time, or its disk, on saying so. */
+  private final RateLimit failedOrSlowLines = new RateLimit(MAX_FAILED_OR_SLOW_LINES_PER_SECOND);
 
   /** Resolves each meter once, since a lookup by name and tags costs more than recording. */
   private final class EndpointMeters {
@@ -107,7 +108,9 @@ public final class RequestObserver implements Consumer<RequestRecord> {
     boolean isFailedOrSlow =
         isFailure(request) || (!isStream && request.durationNanos() > SLOW_NANOS);
     Level level =
-        request.outcome() != null || (isFailedOrSlow && takeLogPermit()) ? Level.INFO : Level.DEBUG;
+        request.outcome() != null || (isFailedOrSlow && failedOrSlowLines.tryAcquire())
+            ? Level.INFO
+            : Level.DEBUG;
     if (LOG.isEnabledForLevel(level)) {
       logRequest(LOG.atLevel(level), endpoint, request);
     }
@@ -126,16 +129,6 @@ public final class RequestObserver implements Consumer<RequestRecord> {
       case IOException _, UncheckedIOException _ -> false;
       default -> true;
     };
-  }
-
-  /** An overloaded node must not spend its time, or its disk, on saying so. */
-  private synchronized boolean takeLogPermit() {
-    long second = TimeUnit.NANOSECONDS.toSeconds(System.nanoTime());
-    if (second != windowSecond) {
-      windowSecond = second;
-      windowLineCount = 0;
-    }
-    return ++windowLineCount <= MAX_FAILED_OR_SLOW_LINES_PER_SECOND;
   }
 
   /** Returns null, which the log omits, below a millisecond. */

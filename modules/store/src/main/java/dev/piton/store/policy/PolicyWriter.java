@@ -4,6 +4,7 @@ import dev.piton.api.Caller;
 import dev.piton.api.Deadline;
 import dev.piton.api.Policy;
 import dev.piton.api.ServiceRegistry;
+import dev.piton.api.TrustRule;
 import dev.piton.api.policy.PolicyService;
 import dev.piton.model.Limits;
 import dev.piton.model.PitonException;
@@ -45,6 +46,25 @@ public final class PolicyWriter {
                         old.revocations()
                             .addSubject(
                                 subject, logClient.readTime().toInstant().toEpochMilli()))));
+    registry.addHandler(
+        PolicyService.ADD_RULE, (caller, rule) -> changePolicy(caller, old -> addRule(old, rule)));
+    registry.addHandler(
+        PolicyService.REMOVE_RULE,
+        (caller, name) -> changePolicy(caller, old -> removeRule(old, name)));
+  }
+
+  private static Policy addRule(Policy old, TrustRule rule) {
+    rule.checkIsValid();
+    Policy next = old.withRule(rule);
+    Limits.checkLimit("rule count", next.rules().size(), Policy.MAX_RULE_COUNT);
+    return next;
+  }
+
+  private static Policy removeRule(Policy old, String name) {
+    if (old.findRule(name) == null) {
+      throw PitonException.notFound("rule=" + PitonException.quoteValue(name) + " does not exist");
+    }
+    return old.withoutRule(name);
   }
 
   private Policy readPolicy(Caller caller) {
