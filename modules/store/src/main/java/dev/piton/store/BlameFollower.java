@@ -23,6 +23,9 @@ final class BlameFollower implements AutoCloseable {
   /** Takes about two minutes to derive. */
   private static final long MAX_BACKLOG_CHANGESET_COUNT = 100_000;
 
+  /** More than the thread can derive. At this rate it would only take a core from the lands. */
+  private static final long PAUSE_LANDS_PER_SECOND = 4000;
+
   private final Storage storage;
   private final AppliedTips tips;
   private final BlameService service;
@@ -32,6 +35,8 @@ final class BlameFollower implements AutoCloseable {
   private final Thread resumeThread =
       Thread.ofPlatform().name("piton-blame-resume").daemon().unstarted(this::resumeDerivations);
   private volatile long derivedSequence;
+  private Deadline nextRateCheck = Deadline.after(Duration.ofSeconds(1));
+  private long rateCheckSequence;
 
   BlameFollower(Storage storage, AppliedTips tips, BlameService service) {
     this(storage, tips, service, MAX_BACKLOG_CHANGESET_COUNT);
@@ -43,6 +48,7 @@ final class BlameFollower implements AutoCloseable {
     this.tips = tips;
     this.service = service;
     this.derivedSequence = storage.getBlames().readCursor();
+    this.rateCheckSequence = tips.getTip().sequence();
     thread.start();
     resumeThread.start();
   }
@@ -54,12 +60,29 @@ final class BlameFollower implements AutoCloseable {
   private void runLoop() {
     while (!thread.isInterrupted()) {
       try {
-        deriveNextChangeset();
+        if (isLandRateExcessive()) {
+          nextRateCheck.sleepUntilExpired();
+        } else {
+          deriveNextChangeset();
+        }
       } catch (PitonException e) {
         LOGGER.debug("blame paused after sequence={}", derivedSequence, e);
         LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
       }
     }
+  }
+
+  /** Measures the rate once a second, and returns false in between. */
+  private boolean isLandRateExcessive() {
+    if (!nextRateCheck.isExpired()) {
+      return false;
+    }
+    long sequence = tips.getTip().sequence();
+    double seconds = 1 - nextRateCheck.getRemainingNanos() / 1e9;
+    boolean isExcessive = sequence - rateCheckSequence > PAUSE_LANDS_PER_SECOND * seconds;
+    rateCheckSequence = sequence;
+    nextRateCheck = Deadline.after(Duration.ofSeconds(1));
+    return isExcessive;
   }
 
   private void resumeDerivations() {

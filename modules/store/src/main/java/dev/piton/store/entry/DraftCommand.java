@@ -10,7 +10,9 @@ import dev.piton.model.FileChange;
 import dev.piton.model.StoredObject;
 import dev.piton.model.TreeId;
 import dev.piton.store.storage.DerivedTrees;
+import dev.piton.store.storage.DraftIndexWriter;
 import dev.piton.store.storage.ObjectTable;
+import dev.piton.store.storage.StateSummary;
 import dev.piton.store.storage.Storage;
 import dev.piton.store.storage.WriteBuffer;
 import java.util.Iterator;
@@ -58,31 +60,32 @@ public record DraftCommand(
     encoder.writeList(objects, StoredObject::writeTo).writeBoolean(hasStagedTrees);
   }
 
+  public boolean isValid(StateSummary summary) {
+    return collectionCount == summary.collectionCount();
+  }
+
+  /** The state machine applies a valid entry by {@link #deriveTrees} and {@link #addRecords}. */
   @Override
   public Outcome applyTo(ApplyContext context) {
-    if (collectionCount != context.getSummary().collectionCount()) {
-      return Outcome.REJECTED;
-    }
-    Storage storage = context.getStorage();
-    WriteBuffer buffer = context.getBuffer();
+    return Outcome.REJECTED;
+  }
+
+  /** Adds all but the trees of {@code draft}, the decoded changeset of the entry {@code index}. */
+  public void addRecords(
+      Storage storage, WriteBuffer buffer, long index, Changeset draft, DraftIndexWriter writer) {
     if (usesChangeRules) {
       storage.getMain().recordChangeRules(buffer);
     }
     ChangesetId id = (ChangesetId) changeset.id();
-    Changeset draft = Changeset.decode(changeset);
-    DerivedTrees leaderTrees = context.getLeaderTrees();
-    (leaderTrees != null ? leaderTrees : deriveTrees(storage, draft)).awaitWrites();
     objects.forEach(object -> storage.getObjects().addObject(buffer, object));
     storage.getObjects().addObject(buffer, changeset);
-    storage.getReferences().addDraft(buffer, context.getIndex(), id);
+    storage.getReferences().addDraft(buffer, index, id);
     if (isListed && !(usesChangeRules && storage.getDrafts().findKeyHolder(draft) != null)) {
-      context.updateDrafts(
-          writer -> writer.addDraft(id, draft, id, storage.getObjects().createReader(objects)));
+      writer.addDraft(id, draft, id, storage.getObjects().createReader(objects));
     }
-    return Outcome.APPLIED;
   }
 
-  private DerivedTrees deriveTrees(Storage storage, Changeset draft) {
+  public DerivedTrees deriveTrees(Storage storage, Changeset draft) {
     DerivedTrees trees = new DerivedTrees(storage);
     if (!hasStagedTrees) {
       ObjectTable table = storage.getObjects();

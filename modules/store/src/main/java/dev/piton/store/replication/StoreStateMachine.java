@@ -13,6 +13,7 @@ import dev.piton.model.PitonException;
 import dev.piton.model.StoredObject;
 import dev.piton.store.entry.ApplyContext;
 import dev.piton.store.entry.BeginHistoryCommand;
+import dev.piton.store.entry.DraftCommand;
 import dev.piton.store.entry.EntryTypes;
 import dev.piton.store.entry.Outcome;
 import dev.piton.store.entry.StoreCommand;
@@ -47,6 +48,7 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
   private final Consumer<Throwable> fatalErrorHandler;
   private final AppliedTips tips;
   private final BatchPipeline batches;
+  private final DraftRun drafts;
   private final StateHistory history = new StateHistory();
   private final PolicyHolder policies = new PolicyHolder();
 
@@ -69,6 +71,7 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
     this.tips = new AppliedTips(storage.getMain().readTip());
     this.summary = readSummary();
     this.batches = new BatchPipeline(storage, tips, counters);
+    this.drafts = new DraftRun(storage);
     history.resetState(
         storage.getMain().readAppliedIndex(), formatFingerprint(storage.getMain().readTip()));
 
@@ -201,16 +204,17 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
     applyLock.lock();
     try {
       for (CommittedEntry entry : entries) {
-        applyEntry(entry);
+        applyEntry(entry, entry.index() == entries.getLast().index());
         history.recordState(entry.index(), formatFingerprint(batches.getTip()));
       }
+      drafts.finishRun();
       batches.awaitBatches();
     } finally {
       applyLock.unlock();
     }
   }
 
-  private void applyEntry(CommittedEntry committed) {
+  private void applyEntry(CommittedEntry committed, boolean isLast) {
     Proposal proposal =
         committed.attachment() instanceof Proposal own
             ? own
@@ -220,6 +224,12 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
       summary = summary.withHistoryId(HistoryId.LEGACY);
     }
     boolean isEnabled = EntryTypes.getMinClusterVersion(command) <= summary.clusterVersion();
+    if (isEnabled && command instanceof DraftCommand draft && draft.isValid(summary)) {
+      batches.awaitBatches();
+      drafts.addDraft(committed.index(), proposal, draft, isLast);
+      return;
+    }
+    drafts.finishRun();
     if (isEnabled && batches.tryStartBatch(committed.index(), proposal, summary)) {
       return;
     }

@@ -48,6 +48,7 @@ public final class DraftIndexWriter {
   private final WriteBuffer buffer;
   private final Map<ChangesetId, Row> changedRows = new LinkedHashMap<>();
   private final Map<Long, byte[]> changedBlocks = new HashMap<>();
+  private final long indexOffset;
   private long draftCount;
   private long lastEventId;
   private long nextEventId;
@@ -58,7 +59,13 @@ public final class DraftIndexWriter {
     DraftIndex.Head head = index.readHead();
     draftCount = head.draftCount();
     lastEventId = head.lastEventId();
-    nextEventId = (logIndex + index.readRestores().getIndexOffset()) * EVENT_IDS_PER_ENTRY;
+    indexOffset = index.readRestores().getIndexOffset();
+    startEntry(logIndex);
+  }
+
+  /** Continues with a later entry, which must read no record that the earlier ones add. */
+  public void startEntry(long logIndex) {
+    nextEventId = (logIndex + indexOffset) * EVENT_IDS_PER_ENTRY;
   }
 
   /** Lists the draft {@code id} as open, unless it or a draft with its key is listed. */
