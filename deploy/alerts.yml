@@ -73,6 +73,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.node }} has {{ $value | humanizePercentage }} of its disk free."
+      - alert: PitonDamagedPack
+        expr: piton_packs_damaged_files > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.node }} has {{ $value }} damaged files of old history."
       - alert: PitonDiskAtReserve
         expr: piton_disk_free_bytes < piton_disk_reserve_bytes
         for: 1m

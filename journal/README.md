@@ -17,7 +17,8 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 - [Services, and messages that gain fields](services.md)
 - [Upgrading a running 0.1.0 cluster](rolling-upgrade.md)
 - [Repository size](repository-size.md)
-- [Packs: the format, and what sealing still needs](packs.md)
+- [Packs: the format](packs.md)
+- [Sealing: each store packs what main replaced, with no log entry](sealing.md)
 
 ## Landing
 

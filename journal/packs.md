@@ -1,9 +1,9 @@
-# Packs: the format, and what sealing still needs
+# Packs: the format
 
 ## The problem
 
 A store compresses each object alone, so a real history takes up to 8 times Git's space. An earlier model showed that sorting versions by path and compressing 4 MiB
-together reaches Git's size with no delta code. `modules/pack` is that format. No store uses it yet; the last section says why.
+together reaches Git's size with no delta code. `modules/pack` is that format. [Sealing](sealing.md) puts it to use.
 
 ## Method
 
@@ -62,7 +62,7 @@ at every length. The costs: proving that an object is present decodes its frame,
 
 **Files are opened for each read.** An interrupt closes a shared `FileChannel` for all readers, and requests are interrupted at their deadlines. A mapping turns a disk error into a crash.
 
-## Why sealing is not wired in
+## The obstacles to sealing, as they looked before it was built
 
 I began with the plan that each store seals by itself, with no log entry. Reading the code that this touches showed that it would break promises of the manual.
 
@@ -75,5 +75,3 @@ I began with the plan that each store seals by itself, with no log entry. Readin
 | A snapshot and a backup are flat directories of immutable files | Keep packs in `current/`, list them under the key `P`, link them with each checkpoint, and teach `isDataFile`, `verifyFile`, `verifyDirectory` and `BackupVerifier` the suffixes |
 | A deletion frees nothing until RocksDB compacts its blob files, and the Raft snapshot links the old ones | Compact the column, and then request a snapshot |
 | A miss reads one block of every index, and the writer keeps its entries in memory | Merge the sorted runs; bound a set to some millions of objects |
-
-`ObjectStore`, below `ObjectTable`, is where a read falls through to the packs. Only `ObjectSalvage`, `DatabaseMerge` and `CheckpointFiles`, which work on damaged RocksDB files, still name the column.

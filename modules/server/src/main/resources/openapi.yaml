@@ -500,10 +500,35 @@ paths:
         required: true
         content:
           application/json:
-            schema: {$ref: '#/components/schemas/StoreName'}
+            schema:
+              type: object
+              properties:
+                name: {type: string}
+                routine: {type: boolean, description: Skips the content of the packs.}
       responses:
         '200':
           description: Success, whether or not the store is damaged.
+          content:
+            application/x-ndjson: {}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/compact:
+    post:
+      operationId: compactStore
+      summary: >-
+        Seals the history of the store `name`, or of any one, and frees the space. Needs the admin scope. Each line of
+        the response has `store`, `sealed_sequence`, `pack_bytes` and `is_done`; the last may have an `error`.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                name: {type: string}
+                sequence: {type: integer, description: The last changeset to seal; by default the tip.}
+      responses:
+        '200':
+          description: The compaction has started.
           content:
             application/x-ndjson: {}
         default: {$ref: '#/components/responses/Error'}

@@ -97,6 +97,9 @@ public interface ReplicatedLog extends AutoCloseable {
     return false;
   }
 
+  /** Saves a snapshot soon, if an entry has been applied since the last. */
+  default void requestSnapshot() {}
+
   /** Returns the replica's state, for metrics and operators. */
   LogStatus getStatus();
 

@@ -53,10 +53,51 @@ public final class ObjectDiff {
       TreeId target,
       long sequence,
       Consumer<PackItem> sink) {
-    ObjectDiff diff = new ObjectDiff(reader, sequence, sink);
+    Set<ObjectId> missingIds = listReadableObjects(reader, base, target, sequence, sink);
+    if (!missingIds.isEmpty()) {
+      throw new IllegalStateException("reader returned null for ids=" + missingIds);
+    }
+  }
+
+  /**
+   * The same, but skips each directory for which {@code reader} returns null, and returns those
+   * ids.
+   */
+  public static Set<ObjectId> listReadableObjects(
+      Function<ObjectId, ? extends @Nullable StoredObject> reader,
+      TreeId base,
+      TreeId target,
+      long sequence,
+      Consumer<PackItem> sink) {
+    Set<ObjectId> missingIds = new HashSet<>();
+    ObjectDiff diff =
+        new ObjectDiff(
+            id -> {
+              StoredObject object = reader.apply(id);
+              if (object == null) {
+                missingIds.add(id);
+                throw new MissingObjectException();
+              }
+              return object;
+            },
+            sequence,
+            sink);
     diff.pendingDirectories.add(new Directories(RepositoryPath.ROOT, base, target));
     while (!diff.pendingDirectories.isEmpty()) {
-      diff.compareDirectories(diff.pendingDirectories.removeLast());
+      try {
+        diff.compareDirectories(diff.pendingDirectories.removeLast());
+      } catch (MissingObjectException _) {
+        // The other directories may reveal more.
+      }
+    }
+    return missingIds;
+  }
+
+  private static final class MissingObjectException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    MissingObjectException() {
+      super(null, null, false, false);
     }
   }
 

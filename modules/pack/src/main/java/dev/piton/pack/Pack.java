@@ -58,6 +58,18 @@ final class Pack {
     if (!Digest.compute(footer.bytes()).equals(footerDigest)) {
       throw new CorruptDataException("file=" + file + " is not the pack that its index describes");
     }
+    return decodeFooter(file, footer);
+  }
+
+  /** Verifies every checksum of {@code file}. */
+  static void verifyFile(Path file) throws IOException {
+    Pack pack = decodeFooter(file, PackFiles.readFooter(file, MAGIC));
+    for (int frameIndex = 0; frameIndex < pack.getFrameCount(); frameIndex++) {
+      pack.readStored(frameIndex);
+    }
+  }
+
+  private static Pack decodeFooter(Path file, PackFiles.Footer footer) {
     Pack pack =
         new Pack(
             file,
@@ -85,12 +97,16 @@ final class Pack {
   }
 
   Frame readFrame(int frameIndex) throws IOException {
+    return Frame.decompress(readStored(frameIndex), getFrame(frameIndex).rawBytes());
+  }
+
+  private byte[] readStored(int frameIndex) throws IOException {
     FrameEntry entry = getFrame(frameIndex);
     byte[] stored = PackFiles.readRange(file, offsets[frameIndex], entry.storedBytes());
     PackFiles.checkIntact(
         PackFiles.computeChecksum(stored, stored.length) == entry.checksum(),
         file,
         "frame=" + frameIndex);
-    return Frame.decompress(stored, entry.rawBytes());
+    return stored;
   }
 }

@@ -101,6 +101,12 @@ final class PackIndex {
     return entryCount;
   }
 
+  void verifyBlocks() throws IOException {
+    for (int blockIndex = 0; blockIndex < firstPrefixes.length; blockIndex++) {
+      readBlock(blockIndex);
+    }
+  }
+
   /** Returns every entry with {@code prefix}. */
   List<Entry> findEntries(long prefix) throws IOException {
     // Equal prefixes can span blocks, so the first may be in the last block that starts below it.

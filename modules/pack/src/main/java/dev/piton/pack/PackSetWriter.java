@@ -30,7 +30,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PackSetWriter implements AutoCloseable {
   public static final long DEFAULT_PACK_BYTES = 64 << 20;
-  private static final int MAX_IN_FLIGHT_COUNT = 16;
+
+  /** A frame in flight takes up to 20 MiB. */
+  private static final int MAX_IN_FLIGHT_COUNT =
+      Math.clamp(Runtime.getRuntime().maxMemory() >> 27, 2, 16);
+
+  /** A walk reads trees one after another, and each miss decodes a frame. */
+  private static final int MAX_TREE_FRAME_BYTES = 256 << 10;
 
   private record Batch(
       ObjectKind kind, List<Long> prefixes, CompletableFuture<List<FrameSplitter.Part>> parts) {}
@@ -66,7 +72,10 @@ public final class PackSetWriter implements AutoCloseable {
     if (!objects.isEmpty()
         && (objects.getFirst().id().kind() != object.id().kind()
             || objects.size() == Frame.MAX_OBJECT_COUNT
-            || contentBytes + object.getSizeBytes() > Frame.MAX_CONTENT_BYTES)) {
+            || contentBytes + object.getSizeBytes()
+                > (object.id().kind() == ObjectKind.TREE
+                    ? MAX_TREE_FRAME_BYTES
+                    : Frame.MAX_CONTENT_BYTES))) {
       startBatch();
       writeBatches(MAX_IN_FLIGHT_COUNT - 1);
     }
@@ -86,7 +95,7 @@ public final class PackSetWriter implements AutoCloseable {
     }
     FileOperations.syncPath(createdFiles.getLast());
     FileOperations.syncPath(directory);
-    Path indexFile = directory.resolve(name + ".index");
+    Path indexFile = directory.resolve(name + PackSet.INDEX_SUFFIX);
     Files.move(createdFiles.getLast(), indexFile);
     createdFiles.add(indexFile);
     FileOperations.syncPath(directory);
@@ -166,7 +175,7 @@ public final class PackSetWriter implements AutoCloseable {
   }
 
   private String getPackName() {
-    return name + "-" + packs.size() + ".pack";
+    return name + "-" + packs.size() + PackSet.PACK_SUFFIX;
   }
 
   private OutputStream createFile(String fileName) throws IOException {

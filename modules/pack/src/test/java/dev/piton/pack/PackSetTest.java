@@ -88,7 +88,7 @@ class PackSetTest {
       assertThat(set.findObject(object.id().kind().createId(samePrefix))).isNull();
     }
     List<ObjectId> ids = new ArrayList<>();
-    set.verifyObjects(ids::add);
+    set.verifyObjects((id, _) -> ids.add(id));
     assertThat(ids).isEqualTo(objects.stream().map(StoredObject::id).toList());
   }
 
@@ -182,7 +182,7 @@ class PackSetTest {
         directory.resolve("a-0.pack"),
         StandardCopyOption.REPLACE_EXISTING);
 
-    assertThatThrownBy(() -> PackSet.open(indexFile, new FrameCache(0)))
+    assertThatThrownBy(() -> PackSet.open(indexFile, new FrameCache(0)).verifyObjects((_, _) -> {}))
         .hasMessageEndingWith("is not the pack that its index describes");
   }
 

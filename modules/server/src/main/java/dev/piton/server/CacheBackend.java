@@ -21,6 +21,7 @@ import dev.piton.server.access.JoinedHosts;
 import dev.piton.server.access.PolicyFollower;
 import dev.piton.server.access.TokenExchange;
 import dev.piton.server.backup.BackupEndpoint;
+import dev.piton.server.backup.CompactionEndpoint;
 import dev.piton.server.backup.VerificationEndpoint;
 import dev.piton.server.endpoint.NodeStatus;
 import dev.piton.server.http.Route;
@@ -216,6 +217,7 @@ final class CacheBackend implements Backend {
     routes.add(BackupEndpoint.createCacheRoute(upstream));
     routes.add(tokenExchange.createRoute());
     routes.add(VerificationEndpoint.createCacheRoute(upstream));
+    routes.add(CompactionEndpoint.createCacheRoute(upstream));
     return routes;
   }
 

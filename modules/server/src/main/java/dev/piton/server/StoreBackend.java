@@ -11,6 +11,7 @@ import dev.piton.consensus.jraft.Replica;
 import dev.piton.io.FileOperations;
 import dev.piton.server.access.TokenExchange;
 import dev.piton.server.backup.BackupEndpoint;
+import dev.piton.server.backup.CompactionEndpoint;
 import dev.piton.server.backup.VerificationEndpoint;
 import dev.piton.server.endpoint.NodeStatus;
 import dev.piton.server.http.Route;
@@ -165,6 +166,7 @@ final class StoreBackend implements Backend {
         new ArrayList<>(MembershipEndpoints.createStoreRoutes(config, store, peers));
     routes.add(history.createInitRoute());
     routes.add(tokenExchange.createRoute());
+    routes.add(CompactionEndpoint.createStoreRoute(store, config.name(), peers::getNamedClient));
     routes.add(
         BackupEndpoint.createStoreRoute(
             store, config.epoch(), checkpointsDirectory.resolve("backup")));
@@ -192,6 +194,18 @@ final class StoreBackend implements Backend {
         "git.diverged",
         "1 while the store refuses Git ids, because they differ from those of other stores",
         () -> status.readStoreStatus().hasDivergedGitIds() ? 1 : 0);
+    meters.addGauge(
+        "packs.sequence",
+        "The sequence through which history is sealed",
+        () -> store.getPacks().getStatus().sealedSequence());
+    meters.addGauge(
+        "packs.bytes",
+        "The size of the packs and their indexes",
+        () -> store.getPacks().getStatus().sizeBytes());
+    meters.addGauge(
+        "packs.damaged.files",
+        "Packs and indexes that failed the last scrub",
+        () -> store.getPacks().getStatus().damagedFileCount());
     meters.addGauge(
         "cluster.version",
         "The replicated version, which gates new entry types and formats",

@@ -168,6 +168,7 @@ class OpenApiTest {
     }
     checkCall("POST", "/v1/backup", Map.of("known_files", List.of()), 200);
     checkCall("POST", "/v1/verify", Map.of(), 200);
+    checkCall("POST", "/v1/compact", Map.of(), 200);
     checkCall("POST", "/v1/stores/list", Map.of(), 200);
     checkCall("POST", "/v1/stores/add", Map.of("name", "store-0"), 200);
     checkCall("POST", "/v1/stores/handover", Map.of("name", "store-0"), 200);

@@ -90,6 +90,7 @@ final class ReplicatedStore implements Store {
   private final ReplicaGitIndex gitIndex;
   private final UploadCollector uploadCollector;
   private final StaleDraftRepair draftRepair;
+  private final StorePacks packs;
 
   private ReplicatedStore(
       StoreOptions options,
@@ -139,6 +140,13 @@ final class ReplicatedStore implements Store {
     gitIndex = new ReplicaGitIndex(replica, gitReplica);
     gitIndex.addHandlers(services.getRegistry());
     services.getRegistry().addHandler(ChangeRecord.READ, (_, ids) -> drafts.readChanges(ids));
+    packs =
+        new StorePacks(
+            this,
+            storage,
+            options,
+            logClient,
+            () -> Math.min(blameFollower.getDerivedSequence(), gitFollower.getDerivedSequence()));
     versionThread =
         Thread.ofVirtual().name("piton-cluster-version").start(this::awaitHistoryAndVersion);
   }
@@ -159,6 +167,11 @@ final class ReplicatedStore implements Store {
   @Override
   public boolean isHistoryIdPending() {
     return logClient.isHistoryIdPending();
+  }
+
+  @Override
+  public StorePacks getPacks() {
+    return packs;
   }
 
   UploadCollector getUploadCollector() {
@@ -407,7 +420,9 @@ final class ReplicatedStore implements Store {
     gitReplica.comparison().close();
     gitFollower.close();
     lander.close();
-    log.close();
-    storage.close();
+    packs.stopAround(() -> {
+      log.close();
+      storage.close();
+    });
   }
 }

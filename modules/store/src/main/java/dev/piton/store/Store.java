@@ -82,6 +82,8 @@ public interface Store extends Repository, FeedSource, AutoCloseable {
 
   PolicyHolder getPolicies();
 
+  StorePacks getPacks();
+
   /** Returns the handlers of this store's services, to which a capability adds its own. */
   ServiceRegistry getServices();
 

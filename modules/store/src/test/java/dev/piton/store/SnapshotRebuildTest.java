@@ -132,7 +132,7 @@ class SnapshotRebuildTest extends ClusterTestBase {
   }
 
   /** Damages the footer of each table of {@code column}. */
-  private static void damageTables(Path files, String column) throws IOException {
+  static void damageTables(Path files, String column) throws IOException {
     int tableCount = 0;
     for (Path file : FileOperations.listDirectory(files)) {
       byte[] bytes = Files.readAllBytes(file);

@@ -43,7 +43,7 @@ class ModuleDependencyTest {
     "consensus, io",
     "config, io model",
     "security, io model api config",
-    "store, io model api query consensus",
+    "store, io model api pack query consensus",
     "cache, io model api query",
     "mount, model api",
     "workspace, model api query merge",
@@ -115,7 +115,7 @@ class ModuleDependencyTest {
     noClasses()
         .that()
         .haveNameNotMatching(
-            ".*[.](LooseObjects|Column|Database|DatabaseOptions|DatabaseMerge|ObjectSalvage|CheckpointFiles|StorageVerifier)([$].*)?")
+            ".*[.](ObjectStore|Column|Database|DatabaseOptions|DatabaseMerge|ObjectSalvage|CheckpointFiles|StorageVerifier)([$].*)?")
         .should()
         .accessField("dev.piton.store.storage.Column", "OBJECTS")
         .check(CLASSES);

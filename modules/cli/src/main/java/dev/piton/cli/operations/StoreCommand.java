@@ -15,12 +15,13 @@ import picocli.CommandLine.Parameters;
 /** {@code piton store}. */
 @Command(
     name = "store",
-    description = "Change which stores vote, and which one leads.",
+    description = "Change which stores vote and which one leads, or compact them.",
     subcommands = {
       StoreCommand.ListVoters.class,
       StoreCommand.Add.class,
       StoreCommand.Remove.class,
-      StoreCommand.Handover.class
+      StoreCommand.Handover.class,
+      CompactCommand.class
     })
 public final class StoreCommand {
   private static void runOperation(

@@ -11,6 +11,7 @@ import dev.piton.cli.framework.ProgressReporter;
 import dev.piton.cli.framework.Subcommand;
 import dev.piton.cli.framework.TerminalText;
 import dev.piton.client.PitonClient;
+import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
 import dev.piton.server.backup.VerificationReport;
 import dev.piton.server.store.Membership;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code piton verify}. */
@@ -34,6 +36,11 @@ public final class VerifyCommand implements Subcommand {
       paramLabel = "STORE",
       description = "The stores to check, sequentially (default: every voter).")
   private List<String> storeNames = List.of();
+
+  @Option(
+      names = "--full",
+      description = "Also read all sealed history, which stores otherwise scrub by themselves.")
+  private boolean isFull;
 
   @Mixin private JsonOption json;
 
@@ -52,7 +59,7 @@ public final class VerifyCommand implements Subcommand {
       AtomicLong checkCount = new AtomicLong();
       try (ProgressReporter progress = invocation.startProgress()) {
         progress.updateStatus(() -> "Verifying " + name + ": " + checkCount + " checks");
-        reports.add(VerificationReport.verifyStore(client, name, checkCount::set));
+        reports.add(verifyStore(client, name, checkCount));
       } catch (PitonException | IOException e) {
         if (Thread.currentThread().isInterrupted()
             || (e instanceof PitonException error && !error.getCode().isTransient())) {
@@ -101,6 +108,21 @@ public final class VerifyCommand implements Subcommand {
           .getStderr()
           .printLine(
               "The stores were at different log indexes. To compare them, pause writes and verify again.");
+    }
+  }
+
+  private VerificationReport verifyStore(PitonClient client, String name, AtomicLong checkCount)
+      throws IOException {
+    try {
+      return VerificationReport.verifyStore(
+          client, client.getCaller(), name, !isFull, checkCount::set);
+    } catch (PitonException e) {
+      if (isFull || e.getCode() != ErrorCode.INVALID_REQUEST) {
+        throw e;
+      }
+      // During an upgrade, a node of 0.6.0 knows only the full check.
+      return VerificationReport.verifyStore(
+          client, client.getCaller(), name, false, checkCount::set);
     }
   }
 

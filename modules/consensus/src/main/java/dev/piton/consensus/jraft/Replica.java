@@ -335,6 +335,11 @@ public final class Replica implements ReplicatedLog {
             Reason.UNAVAILABLE, "nodeId=" + options.nodeId() + " has diverged from its peers"));
   }
 
+  @Override
+  public void requestSnapshot() {
+    isSnapshotRequested = true;
+  }
+
   private void startSnapshotIfDue() {
     if (savingSnapshot
         || (!isSnapshotRequested

@@ -1,5 +1,7 @@
 package dev.piton.server.backup;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.piton.client.PitonClient;
 import dev.piton.config.ConfigException;
 import dev.piton.io.FileOperations;
@@ -13,6 +15,7 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HashSet;
 import java.util.List;
@@ -122,9 +125,11 @@ public final class BackupDirectory implements AutoCloseable {
         Files.createDirectories(
             directory.resolve(FILES_NAME),
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-    Set<String> intactFiles = new HashSet<>();
+    boolean isTrusted = BackupVerifier.isTrusted(previous);
+    Set<String> intactFiles =
+        isTrusted ? findUnmodifiedFiles(requireNonNull(previous), manifestFile) : new HashSet<>();
     for (String sha256 : listStoredFiles()) {
-      if (BackupFile.hashFile(getPath(sha256)).equals(sha256)) {
+      if (!intactFiles.contains(sha256) && BackupFile.hashFile(getPath(sha256)).equals(sha256)) {
         intactFiles.add(sha256);
       }
     }
@@ -161,7 +166,13 @@ public final class BackupDirectory implements AutoCloseable {
         FileOperations.deleteRecursively(entry); // Left by a killed command.
       }
     }
-    String problem = findProblem(manifest, previous);
+    boolean isFull = !isTrusted || BackupVerifier.isMostlyNew(manifest, requireNonNull(previous));
+    String problem = findProblem(manifest, previous, isFull);
+    if (problem == null) {
+      manifest =
+          manifest.withFullCheckTime(
+              isTrusted ? requireNonNull(previous).fullCheckTime() : manifest.time());
+    }
     if (problem != null && previous != null) {
       throw new IOException(
           "the store's data is damaged, so directory=%s keeps the previous backup; run piton verify: %s"
@@ -180,6 +191,22 @@ public final class BackupDirectory implements AutoCloseable {
     }
     requireNoProblem(problem); // A first backup is kept, since it may be the only other copy.
     return manifest;
+  }
+
+  /** Returns the files of {@code manifest} that nothing has written since it was stored. */
+  private Set<String> findUnmodifiedFiles(BackupManifest manifest, Path manifestFile)
+      throws IOException {
+    FileTime manifestTime = Files.getLastModifiedTime(manifestFile);
+    Set<String> hashes = new HashSet<>();
+    for (BackupFile file : manifest.files()) {
+      Path path = getPath(file.sha256());
+      if (Files.exists(path)
+          && Files.size(path) == file.sizeBytes()
+          && Files.getLastModifiedTime(path).compareTo(manifestTime) < 0) {
+        hashes.add(file.sha256());
+      }
+    }
+    return hashes;
   }
 
   /** An earlier release cannot read a newer database, so a rollback needs {@code previous}. */
@@ -220,7 +247,7 @@ public final class BackupDirectory implements AutoCloseable {
   /** As {@link #verifyBackup}, and also checks every record of the database. */
   public BackupManifest verifyDatabase() throws IOException {
     BackupManifest manifest = verifyBackup();
-    requireNoProblem(findProblem(manifest, null));
+    requireNoProblem(findProblem(manifest, null, true));
     return manifest;
   }
 
@@ -232,10 +259,11 @@ public final class BackupDirectory implements AutoCloseable {
     }
   }
 
-  private @Nullable String findProblem(BackupManifest manifest, @Nullable BackupManifest previous)
+  private @Nullable String findProblem(
+      BackupManifest manifest, @Nullable BackupManifest previous, boolean isFull)
       throws IOException {
     return BackupVerifier.findProblem(
-        manifest, previous, directory.resolve(FILES_NAME), createWorkDirectory());
+        manifest, previous, isFull, directory.resolve(FILES_NAME), createWorkDirectory());
   }
 
   private Path createWorkDirectory() throws IOException {

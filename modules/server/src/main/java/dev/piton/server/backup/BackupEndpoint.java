@@ -24,6 +24,8 @@ public final class BackupEndpoint {
   /** One backup at a time, because a checkpoint keeps compacted files on the disk. */
   private final Semaphore permit = new Semaphore(1);
 
+  private final FileHashes hashes = new FileHashes();
+
   private BackupEndpoint(Store store, String epoch, Path checkpointDirectory) {
     this.store = store;
     this.epoch = epoch;
@@ -61,7 +63,7 @@ public final class BackupEndpoint {
       DataOutputStream output = new DataOutputStream(exchange.openResponse(Headers.BINARY_TYPE));
       BackupProtocol.writeHeader(output, epoch);
       Tip tip = store.saveCheckpoint(checkpointDirectory);
-      BackupProtocol.writeCheckpoint(output, tip, checkpointDirectory, request);
+      BackupProtocol.writeCheckpoint(output, tip, checkpointDirectory, request, hashes);
       exchange.setOutcome("sent a backup at sequence=" + tip.sequence());
     } finally {
       try {

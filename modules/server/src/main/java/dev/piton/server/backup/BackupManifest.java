@@ -2,6 +2,7 @@ package dev.piton.server.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.piton.client.protocol.Json;
 import dev.piton.io.AtomicFiles;
 import dev.piton.model.ChangesetId;
@@ -10,11 +11,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
 /**
  * The checkpoint that a backup holds. Stored as a line of JSON and a line with that line's SHA-256.
+ *
+ * @param fullCheckTime when this backup or a predecessor last passed a check of every record; null
+ *     if it is damaged, or from release 0.6.0
  */
 public record BackupManifest(
     int formatVersion,
@@ -22,11 +27,16 @@ public record BackupManifest(
     String time,
     ChangesetId changeset,
     long sequence,
-    List<BackupFile> files) {
+    List<BackupFile> files,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String fullCheckTime) {
   static final int FORMAT_VERSION = 1;
 
   public BackupManifest {
     files = List.copyOf(files);
+  }
+
+  BackupManifest withFullCheckTime(@Nullable String newTime) {
+    return new BackupManifest(formatVersion, epoch, time, changeset, sequence, files, newTime);
   }
 
   public long computeSizeBytes() {

@@ -54,25 +54,28 @@ final class BackupProtocol {
     return input.readUTF();
   }
 
-  static void writeCheckpoint(DataOutputStream output, Tip tip, Path directory, Request request)
+  static void writeCheckpoint(
+      DataOutputStream output, Tip tip, Path directory, Request request, FileHashes hashes)
       throws IOException {
     Set<String> knownFiles = new HashSet<>(request.knownFiles());
     List<Path> paths = FileOperations.listDirectory(directory);
     output.writeUTF(tip.changeset().toString());
     output.writeLong(tip.sequence());
     output.writeInt(paths.size());
-    for (Path path : paths) {
-      String sha256 = BlockingCalls.runCall(() -> BackupFile.hashFile(path));
-      boolean hasContent = knownFiles.add(sha256);
-      output.writeUTF(path.getFileName().toString());
-      output.writeLong(Files.size(path));
-      output.writeUTF(sha256);
-      output.writeBoolean(hasContent);
-      if (hasContent) {
-        copyFile(path, output);
-      }
-      output.flush();
-    }
+    hashes.visitFiles(
+        paths,
+        knownFiles::contains,
+        (path, file) -> {
+          boolean hasContent = knownFiles.add(file.sha256());
+          output.writeUTF(file.name());
+          output.writeLong(file.sizeBytes());
+          output.writeUTF(file.sha256());
+          output.writeBoolean(hasContent);
+          if (hasContent) {
+            copyFile(path, output);
+          }
+          output.flush();
+        });
   }
 
   /** Reads on a platform thread, so that a slow disk does not pin the request's carrier. */
@@ -103,6 +106,6 @@ final class BackupProtocol {
       throw new IOException("the backup stream continues after file_count=" + files.size());
     }
     return new BackupManifest(
-        BackupManifest.FORMAT_VERSION, epoch, time, changeset, sequence, files);
+        BackupManifest.FORMAT_VERSION, epoch, time, changeset, sequence, files, null);
   }
 }

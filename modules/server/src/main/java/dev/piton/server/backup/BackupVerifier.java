@@ -1,14 +1,23 @@
 package dev.piton.server.backup;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.piton.consensus.CorruptLogException;
 import dev.piton.io.FileOperations;
+import dev.piton.model.PitonException;
+import dev.piton.store.storage.CheckpointFiles;
 import dev.piton.store.storage.CheckpointVersion;
+import dev.piton.store.storage.IncrementVerifier;
 import dev.piton.store.storage.Storage;
 import dev.piton.store.storage.StorageVerifier;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * own copy already had. Not thread-safe.
  */
 final class BackupVerifier implements StorageVerifier.Listener {
+  private static final Duration FULL_CHECK_INTERVAL = Duration.ofDays(7);
+
   private @Nullable String firstProblem;
 
   private BackupVerifier() {}
@@ -24,37 +35,80 @@ final class BackupVerifier implements StorageVerifier.Listener {
    * Returns the first problem, or null. Deletes {@code workDirectory}.
    *
    * @param previous a backup whose main the checked one must contain
+   * @param isFull false to trust the files of {@code previous}
    */
   static @Nullable String findProblem(
       BackupManifest manifest,
       @Nullable BackupManifest previous,
+      boolean isFull,
       Path filesDirectory,
       Path workDirectory)
       throws IOException {
     BackupVerifier verifier = new BackupVerifier();
     try {
       linkCheckpoint(manifest, filesDirectory, workDirectory);
-      StorageVerifier.verifyCheckpoint(workDirectory, verifier);
-      if (verifier.firstProblem != null) {
-        return verifier.firstProblem;
+      if (isFull) {
+        StorageVerifier.verifyCheckpoint(workDirectory, verifier);
+      } else {
+        verifier.verifyFiles(listNewFiles(manifest, requireNonNull(previous)), filesDirectory);
       }
-      try (Storage storage = Storage.open(workDirectory, _ -> {})) {
-        for (BackupManifest expected :
-            previous == null ? List.of(manifest) : List.of(manifest, previous)) {
-          if (expected.sequence() > storage.getMain().readTip().sequence()
-              || !storage
-                  .getMain()
-                  .readChangesetId(expected.sequence())
-                  .equals(expected.changeset())) {
-            return "main lacks changeset=%s at sequence=%d"
-                .formatted(expected.changeset(), expected.sequence());
+      if (verifier.firstProblem == null) {
+        try (Storage storage = Storage.open(workDirectory, _ -> {})) {
+          verifier.verifyTip(storage, manifest);
+          if (previous != null) {
+            verifier.verifyTip(storage, previous);
+            if (!isFull) {
+              IncrementVerifier.verifyChangesets(storage, previous.sequence(), verifier);
+            }
           }
+        } catch (CorruptLogException | PitonException e) {
+          verifier.onProblem(String.valueOf(e.getMessage()));
         }
       }
-      return null;
+      return verifier.firstProblem;
     } finally {
       FileOperations.deleteRecursively(workDirectory);
     }
+  }
+
+  private void verifyFiles(List<BackupFile> files, Path filesDirectory) throws IOException {
+    try {
+      for (BackupFile file : files) {
+        CheckpointFiles.verifyFile(file.name(), filesDirectory.resolve(file.sha256()));
+      }
+    } catch (CorruptLogException e) {
+      onProblem(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private void verifyTip(Storage storage, BackupManifest expected) {
+    if (expected.sequence() > storage.getMain().readTip().sequence()
+        || !storage.getMain().readChangesetId(expected.sequence()).equals(expected.changeset())) {
+      onProblem(
+          "main lacks changeset=%s at sequence=%d"
+              .formatted(expected.changeset(), expected.sequence()));
+    }
+  }
+
+  /** Returns whether {@code previous} passed a full check within {@link #FULL_CHECK_INTERVAL}. */
+  static boolean isTrusted(@Nullable BackupManifest previous) {
+    return previous != null
+        && previous.fullCheckTime() != null
+        && Duration.between(Instant.parse(previous.fullCheckTime()), Instant.now())
+                .abs()
+                .compareTo(FULL_CHECK_INTERVAL)
+            < 0;
+  }
+
+  /** Returns whether most of {@code manifest} is new, as when it comes from another store. */
+  static boolean isMostlyNew(BackupManifest manifest, BackupManifest previous) {
+    return 2 * listNewFiles(manifest, previous).stream().mapToLong(BackupFile::sizeBytes).sum()
+        > manifest.computeSizeBytes();
+  }
+
+  private static List<BackupFile> listNewFiles(BackupManifest manifest, BackupManifest previous) {
+    Set<BackupFile> previousFiles = Set.copyOf(previous.files());
+    return manifest.files().stream().filter(file -> !previousFiles.contains(file)).toList();
   }
 
   /** Returns empty if the database is damaged. Deletes {@code workDirectory}. */
@@ -68,13 +122,13 @@ final class BackupVerifier implements StorageVerifier.Listener {
     }
   }
 
-  /** RocksDB never modifies a table or blob file, and deleting one removes only the link. */
+  /** A data file is never modified, and deleting one removes only the link. */
   private static void linkCheckpoint(
       BackupManifest manifest, Path filesDirectory, Path workDirectory) throws IOException {
     Path checkpoint = Files.createDirectory(StorageVerifier.getCheckpointDirectory(workDirectory));
     for (BackupFile file : manifest.files()) {
       Path source = filesDirectory.resolve(file.sha256()).toAbsolutePath();
-      if (file.name().endsWith(".sst") || file.name().endsWith(".blob")) {
+      if (CheckpointFiles.isDataFile(file.name())) {
         Files.createSymbolicLink(checkpoint.resolve(file.name()), source);
       } else {
         Files.copy(source, checkpoint.resolve(file.name()));

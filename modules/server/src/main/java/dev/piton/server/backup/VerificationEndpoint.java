@@ -1,8 +1,6 @@
 package dev.piton.server.backup;
 
-import dev.piton.api.Deadline;
 import dev.piton.client.PitonClient;
-import dev.piton.client.protocol.Json;
 import dev.piton.io.FileOperations;
 import dev.piton.model.PitonException;
 import dev.piton.server.admission.RequestClass;
@@ -14,7 +12,6 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -26,8 +23,7 @@ import java.util.function.Function;
 
 /** {@code POST /v1/verify}: the named store verifies a checkpoint of itself. Thread-safe. */
 public final class VerificationEndpoint {
-  private static final String CONTENT_TYPE = "application/x-ndjson";
-  private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(1);
+
   private static final int MAX_LISTED_PROBLEM_COUNT = 100;
 
   private final Store store;
@@ -64,7 +60,8 @@ public final class VerificationEndpoint {
 
   private static void relayRequest(
       PitonClient node, VerificationReport.Request request, Exchange exchange) throws IOException {
-    StreamRelay.relayResponse(node, VerificationReport.PATH, request, exchange, CONTENT_TYPE);
+    StreamRelay.relayResponse(
+        node, VerificationReport.PATH, request, exchange, ProgressLines.CONTENT_TYPE);
   }
 
   private void handleRequest(Exchange exchange) throws IOException {
@@ -78,21 +75,25 @@ public final class VerificationEndpoint {
       throw PitonException.overloaded(
           "another verification of store=" + storeName + " is in progress");
     }
-    Verification verification = new Verification();
+    Verification verification =
+        new Verification(
+            Boolean.TRUE.equals(request.routine())
+                ? StorageVerifier.Scope.ROUTINE
+                : StorageVerifier.Scope.FULL);
     FutureTask<StorageVerifier.Summary> task = new FutureTask<>(verification);
     // A virtual thread would keep its carrier from other requests for minutes.
     Thread.ofPlatform().name("piton-verifier").daemon().start(task);
     try {
-      OutputStream output = exchange.openResponse(CONTENT_TYPE);
-      do {
-        writeLine(
-            output, new VerificationReport(storeName, verification.checkCount, List.of(), null));
-      } while (!Deadline.after(PROGRESS_INTERVAL).awaitCompletion(task));
+      OutputStream output =
+          ProgressLines.writeUntilDone(
+              exchange,
+              task,
+              () -> new VerificationReport(storeName, verification.checkCount, List.of(), null));
       if (task.state() != Future.State.SUCCESS) {
         throw new IllegalStateException("cannot verify store=" + storeName, task.exceptionNow());
       }
       exchange.setOutcome("verified " + task.resultNow());
-      writeLine(
+      ProgressLines.writeLine(
           output,
           new VerificationReport(
               storeName, verification.checkCount, verification.problems, task.resultNow()));
@@ -101,18 +102,17 @@ public final class VerificationEndpoint {
     }
   }
 
-  private static void writeLine(OutputStream output, VerificationReport report) throws IOException {
-    output.write(Json.MAPPER.writeValueAsBytes(report));
-    output.write('\n');
-    output.flush();
-  }
-
   /** Owns the permit and the work directory while it runs. */
   private final class Verification
       implements Callable<StorageVerifier.Summary>, StorageVerifier.Listener {
     private final List<String> problems = new ArrayList<>();
     private volatile long checkCount;
     private volatile boolean isCancelled;
+    private final StorageVerifier.Scope scope;
+
+    Verification(StorageVerifier.Scope scope) {
+      this.scope = scope;
+    }
 
     @Override
     public StorageVerifier.Summary call() throws IOException {
@@ -120,7 +120,7 @@ public final class VerificationEndpoint {
         boolean hasWholeEntries = awaitReplay();
         store.saveCheckpoint(
             StorageVerifier.getCheckpointDirectory(Files.createDirectories(workDirectory)));
-        return StorageVerifier.verifyCheckpoint(workDirectory, hasWholeEntries, this);
+        return StorageVerifier.verifyCheckpoint(workDirectory, hasWholeEntries, scope, this);
       } finally {
         try {
           FileOperations.deleteRecursively(workDirectory);

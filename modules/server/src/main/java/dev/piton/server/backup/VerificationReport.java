@@ -1,16 +1,12 @@
 package dev.piton.server.backup;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.piton.api.Caller;
 import dev.piton.client.PitonClient;
-import dev.piton.client.protocol.Json;
-import dev.piton.model.PitonException;
 import dev.piton.store.storage.StorageVerifier;
-import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.InputStreamReader;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
@@ -31,8 +27,11 @@ public record VerificationReport(
 
   /**
    * @param name null for the store that receives the request
+   * @param routine whether to skip the content of the packs. Release 0.6.0 rejects this field
    */
-  record Request(@Nullable String name) {}
+  record Request(
+      @Nullable String name,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean routine) {}
 
   public VerificationReport {
     problems = List.copyOf(problems);
@@ -40,27 +39,18 @@ public record VerificationReport(
 
   /** Verifies one store and returns the last line. {@code progressSink} gets the check counts. */
   public static VerificationReport verifyStore(
-      PitonClient client, String storeName, LongConsumer progressSink) throws IOException {
-    return verifyStore(client, client.getCaller(), storeName, progressSink);
-  }
-
-  /** The same for a client without a token of its own. */
-  public static VerificationReport verifyStore(
-      PitonClient client, Caller caller, String storeName, LongConsumer progressSink)
+      PitonClient client,
+      Caller caller,
+      String storeName,
+      boolean isRoutine,
+      LongConsumer progressSink)
       throws IOException {
-    try (BufferedReader reader =
-        new BufferedReader(
-            new InputStreamReader(
-                client.openStream(caller, PATH, new Request(storeName)), UTF_8))) {
-      for (String line = reader.readLine(); line != null; line = reader.readLine()) {
-        VerificationReport report = Json.MAPPER.readValue(line, VerificationReport.class);
-        if (report.summary() != null) {
-          return report;
-        }
-        progressSink.accept(report.checkCount());
-      }
-    }
-    throw PitonException.unavailable("the response of store=" + storeName + " ended early");
+    return ProgressLines.readLastLine(
+        client.openStream(caller, PATH, new Request(storeName, isRoutine ? true : null)),
+        storeName,
+        VerificationReport.class,
+        report -> report.summary() != null,
+        report -> progressSink.accept(report.checkCount()));
   }
 
   /**

@@ -183,7 +183,7 @@ public final class SpaceRecovery implements AutoCloseable {
                 comparedIndexes.add(index);
                 List<String> problems =
                     VerificationReport.verifyStore(
-                            peers.getClient(name), STORE_CALLER, name, _ -> {})
+                            peers.getClient(name), STORE_CALLER, name, false, _ -> {})
                         .problems();
 
                 if (!problems.isEmpty()) {

@@ -98,7 +98,9 @@ public record SnapshotRebuild(
     DatabaseMerge.mergeDatabases(source, peers, localSources, merged);
     // As after a crash, the records of an entry may precede its applied index.
     long problemCount =
-        StorageVerifier.verifyCheckpoint(merged, false, new LoggingListener()).problemCount();
+        StorageVerifier.verifyCheckpoint(
+                merged, false, StorageVerifier.Scope.FULL, new LoggingListener())
+            .problemCount();
     if (problemCount > 0) {
       throw new IOException("the merged database has problem_count=" + problemCount);
     }

@@ -3,11 +3,9 @@ package dev.piton.store.storage;
 import static dev.piton.store.storage.Findings.requireEqual;
 import static java.util.Objects.requireNonNull;
 
-import dev.piton.model.BlobRef;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Decoder;
-import dev.piton.model.Manifest;
 import dev.piton.model.ObjectId;
 import dev.piton.model.Tree;
 import dev.piton.model.TreeEditor;
@@ -17,17 +15,16 @@ import java.util.SequencedMap;
 import java.util.function.Consumer;
 
 /**
- * Checks what each changeset adds to its parent. By induction, all of its checkout then exists. The
- * trees that it produces are only listed, in {@link Column#REFERENCES} of the expected database,
- * and {@link StorageVerifier} checks their presence. Not thread-safe.
+ * Checks what each changeset adds to its parent. By induction, all of its checkout then exists. Not
+ * thread-safe.
  */
 final class ChangesetReplay {
   private static final long MAX_TREE_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 64;
-  private static final byte[] NO_VALUE = {};
 
   private final ObjectTable objects;
   private final ReferenceIndex references;
-  private final WriteBuffer expectedBuffer;
+  private final ContentChecks content;
+  private final Consumer<ObjectId> treeCheck;
   private final Findings findings;
 
   /** The produced trees that no later changeset has replaced, oldest first. */
@@ -35,21 +32,14 @@ final class ChangesetReplay {
 
   private long treeHeapBytes;
 
-  /** The caller writes {@code expectedBuffer} after the last changeset. */
-  ChangesetReplay(Storage actual, WriteBuffer expectedBuffer, Findings findings) {
+  /** {@code treeCheck} gets each produced tree, whose presence it checks now or later. */
+  ChangesetReplay(
+      Storage actual, ContentChecks content, Consumer<ObjectId> treeCheck, Findings findings) {
     this.objects = actual.getObjects();
     this.references = actual.getReferences();
-    this.expectedBuffer = expectedBuffer;
+    this.content = content;
+    this.treeCheck = treeCheck;
     this.findings = findings;
-  }
-
-  /** Checks existence and size. The scan of the objects hashes each content, once. */
-  static void verifyBlob(ObjectTable objects, BlobRef blob) {
-    long sizeBytes =
-        blob.manifest() == null
-            ? objects.readUnverified(blob.id()).getSizeBytes()
-            : Manifest.decode(objects.readObject(blob.manifest())).sizeBytes();
-    requireEqual(blob.id().describe() + " has size_bytes", sizeBytes, blob.sizeBytes());
   }
 
   /** With {@code isIndexed}, the reference index must have the changeset's blobs and pages. */
@@ -66,7 +56,7 @@ final class ChangesetReplay {
             findings.runCheck(
                 id::describe,
                 () -> {
-                  verifyBlob(objects, blob);
+                  content.verifyBlob(blob);
                   indexCheck.accept(blob.id());
                 }),
         indexCheck);
@@ -76,17 +66,12 @@ final class ChangesetReplay {
             objects.readChangeset(requireNonNull(changeset.parent())).root(),
             changeset.files().iterateFiles(objects::readObject),
             (object, tree) -> {
-              requireObject(object.id());
+              treeCheck.accept(object.id());
               if (!changeset.isDraft()) {
                 cacheTree((TreeId) object.id(), tree);
               }
             });
     requireEqual("root", changeset.root(), root);
-  }
-
-  void requireObject(ObjectId id) {
-    expectedBuffer.addRecord(Column.REFERENCES, id.toKey(), NO_VALUE);
-    expectedBuffer.spillIfLarge();
   }
 
   /** The editor reads a tree in order to replace it. */

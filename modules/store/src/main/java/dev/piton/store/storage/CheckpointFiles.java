@@ -5,8 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.piton.consensus.CorruptLogException;
 import dev.piton.consensus.SystemError;
 import dev.piton.io.FileOperations;
+import dev.piton.model.CorruptDataException;
 import dev.piton.model.Decoder;
 import dev.piton.model.ObjectId;
+import dev.piton.model.PitonException;
+import dev.piton.pack.PackSet;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.EOFException;
@@ -62,6 +65,14 @@ public final class CheckpointFiles {
         reader.verifyChecksum();
       } catch (RocksDBException e) {
         throw classifyFailure(file, e);
+      }
+    } else if (PackSet.isSetFile(name)) {
+      try {
+        PackSet.verifyFile(name, file);
+      } catch (CorruptDataException e) {
+        throw new CorruptLogException("database " + e.getMessage(), e);
+      } catch (IOException e) {
+        throw CorruptLogException.classifyReadFailure(file, e);
       }
     } else if (name.endsWith(".blob") && !repairBlobFile(file, _ -> List.of())) {
       throw new CorruptLogException("database file=" + file + " fails its checksums");
@@ -213,6 +224,11 @@ public final class CheckpointFiles {
     } catch (RocksDBException e) {
       throw classifyFailure(directory, e);
     }
+    try (Database database = Database.openReadOnly(directory, _ -> {})) {
+      database.getSealed().getCatalog().checkFiles();
+    } catch (PitonException e) {
+      throw new CorruptLogException("cannot list the packs in directory=" + directory, e);
+    }
   }
 
   static RocksDB openReadOnly(
@@ -288,12 +304,17 @@ public final class CheckpointFiles {
         .toList();
   }
 
+  /** Returns whether the file is immutable, so that a link can replace a copy. */
   public static boolean isDataFile(String name) {
+    return isRocksDataFile(name) || PackSet.isSetFile(name);
+  }
+
+  private static boolean isRocksDataFile(String name) {
     return name.endsWith(".sst") || name.endsWith(".blob");
   }
 
   private static Set<String> selectDataFiles(List<String> names) {
-    return names.stream().filter(CheckpointFiles::isDataFile).collect(Collectors.toSet());
+    return names.stream().filter(CheckpointFiles::isRocksDataFile).collect(Collectors.toSet());
   }
 
   private static IOException classifyFailure(Path path, RocksDBException failure) {

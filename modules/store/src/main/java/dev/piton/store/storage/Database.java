@@ -78,6 +78,8 @@ final class Database implements AutoCloseable {
   private final boolean isReadOnly;
   private final Consumer<Throwable> fatalErrorHandler;
   private final DatabaseOptions options;
+  private final BlobCompaction blobCompaction;
+  private final SealedObjects sealed = new SealedObjects(this);
   private final StampedLock lock = new StampedLock();
   private final Map<Column, ColumnFamilyHandle> handles = new ConcurrentHashMap<>();
 
@@ -114,6 +116,7 @@ final class Database implements AutoCloseable {
       throws IOException {
     DatabaseOptions.loadNativeLibrary();
     this.options = new DatabaseOptions();
+    this.blobCompaction = new BlobCompaction();
     options.getDatabaseOptions().setParanoidChecks(checksTables);
     this.directory = new DatabaseDirectory(dataDirectory);
     this.path = isReadOnly ? dataDirectory : directory.getCurrent();
@@ -122,6 +125,7 @@ final class Database implements AutoCloseable {
     try {
       openRocks();
     } catch (IOException e) {
+      blobCompaction.close();
       reads.close();
       options.close();
       throw e;
@@ -185,6 +189,24 @@ final class Database implements AutoCloseable {
       }
       return rocks;
     });
+  }
+
+  /** Returns false for a database that is known to be damaged. */
+  boolean checksFiles() {
+    return options.getDatabaseOptions().paranoidChecks();
+  }
+
+  SealedObjects getSealed() {
+    return sealed;
+  }
+
+  /** Returns the directory of RocksDB's files and the packs. */
+  Path getPath() {
+    return path;
+  }
+
+  Path getSealingDirectory() {
+    return directory.getSealing();
   }
 
   Path getRetainedDirectory() {
@@ -262,6 +284,10 @@ final class Database implements AutoCloseable {
 
   /** Flushes every write and links the resulting files into the new directory {@code target}. */
   void saveCheckpoint(Path target) {
+    sealed.saveCheckpoint(target, () -> saveRecords(target));
+  }
+
+  private void saveRecords(Path target) {
     runWrite(rocks -> {
       try (Checkpoint checkpoint = Checkpoint.create(rocks)) {
         checkpoint.createCheckpoint(target.toString());
@@ -275,6 +301,11 @@ final class Database implements AutoCloseable {
     return openCount.get();
   }
 
+  /** Returns false from before a snapshot replaces the files that had {@code expectedOpenCount}. */
+  boolean isOpenAt(long expectedOpenCount) {
+    return openRocks != null && openCount.get() == expectedOpenCount;
+  }
+
   /** Runs {@code operations}, all against the same database. */
   synchronized <T> T runWithoutReload(Supplier<T> operations) {
     return operations.get();
@@ -282,9 +313,22 @@ final class Database implements AutoCloseable {
 
   void updateBlobCompaction() {
     runWrite(rocks -> {
-      DatabaseOptions.updateBlobCompaction(rocks, getHandle(Column.OBJECTS));
+      blobCompaction.updateCollection(
+          rocks, getHandle(Column.OBJECTS), path.toFile().getUsableSpace());
       return rocks;
     });
+  }
+
+  /** Returns whether the blob files have shrunk. */
+  boolean reclaimSpace(double maxGarbageRatio, long spareBytes) {
+    flushWrites();
+    return runOperation(rocks ->
+        blobCompaction.reclaimSpace(rocks, getHandle(Column.OBJECTS), maxGarbageRatio, spareBytes));
+  }
+
+  long measureBlobBytes() {
+    return runOperation(
+        rocks -> rocks.getLongProperty(getHandle(Column.OBJECTS), "rocksdb.live-blob-file-size"));
   }
 
   synchronized void loadCheckpoint(Path source) throws IOException {
@@ -298,6 +342,15 @@ final class Database implements AutoCloseable {
     String message = "the database is corrupt: " + cause.getMessage();
     fatalErrorHandler.accept(new CorruptLogException(message, cause));
     return PitonException.unavailable(message, cause);
+  }
+
+  /** For a read that also decodes, whose time must not make the disk count as slow. */
+  <T> T runFileRead(BlockingCalls.Call<T, IOException> read) throws IOException {
+    try {
+      return reads.isOffloading() ? reads.runRead(read) : reads.runInlineRead(read);
+    } catch (TimeoutException e) {
+      throw createStallError(e);
+    }
   }
 
   private <T> T runRead(Operation<T> operation) {
@@ -412,7 +465,7 @@ final class Database implements AutoCloseable {
       openCount.incrementAndGet();
       openRocks = rocks;
       Optional<String> missingName = findMissingFile(rocks);
-      if (missingName.isPresent() && options.getDatabaseOptions().paranoidChecks()) {
+      if (missingName.isPresent() && checksFiles()) {
         closeRocks();
         throw new CorruptLogException(
             "database file=" + path.resolve(missingName.get()) + " is missing");
@@ -437,7 +490,9 @@ final class Database implements AutoCloseable {
       return;
     }
     openRocks = null;
+    blobCompaction.setCancelled(true);
     long stamp = lock.writeLock();
+    blobCompaction.setCancelled(false);
     try {
       rocks.cancelAllBackgroundWork(true); // Flushes, which shortens the replay at the next start.
       handles.values().forEach(ColumnFamilyHandle::close);
@@ -456,6 +511,7 @@ final class Database implements AutoCloseable {
   public synchronized void close() {
     closeRocks();
     reads.close();
+    blobCompaction.close();
     options.close();
   }
 }

@@ -27,6 +27,10 @@ final class DatabaseDirectory {
     return current;
   }
 
+  Path getSealing() {
+    return root.resolve("sealing");
+  }
+
   Path getRetained() {
     return root.resolve("retained");
   }

@@ -36,6 +36,9 @@ public final class DatabaseMerge {
 
   private static final int MAX_LOST_OBJECT_COUNT = 4096;
 
+  /** A full disk would stop the log. */
+  private static final long MIN_FREE_BYTES = 512L << 20;
+
   /** A peer does not respond while it restarts its log. */
   private static final Duration PEER_TIMEOUT = Duration.ofSeconds(10);
 
@@ -222,6 +225,8 @@ public final class DatabaseMerge {
       merge.restoreLostObjects();
       merge.copyPeerBacklog();
       merge.buffer.writeRecords();
+      new SealedRepair(target, ids -> merge.restoreSealedObjects(ids, databaseDirectory))
+          .repairRanges(files, merge.hasPeerRecords);
       if (merge.isHistoryIncomplete) {
         new PathHistory(
                 target, new MainTable(target), new ObjectTable(target), new HistoryBacklog(target))
@@ -282,6 +287,15 @@ public final class DatabaseMerge {
         }
       }
     }
+  }
+
+  private void restoreSealedObjects(Set<ObjectId> ids, Path directory) throws IOException {
+    if (directory.toFile().getUsableSpace() < MIN_FREE_BYTES) {
+      throw new IOException("the disk lacks space for the objects of damaged packs");
+    }
+    lostIds.addAll(ids);
+    restoreLostObjects();
+    buffer.writeRecords();
   }
 
   private List<StoredObject> findLostObjects() throws IOException {

@@ -15,17 +15,14 @@ import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyDescriptor;
-import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.IndexType;
 import org.rocksdb.LRUCache;
-import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
-import org.rocksdb.RocksDBException;
 import org.rocksdb.Slice;
 import org.rocksdb.WriteOptions;
 
@@ -37,7 +34,6 @@ final class DatabaseOptions implements AutoCloseable {
   private static final long WRITE_BUFFER_BYTES = 32L << 20;
 
   private static final int MIN_BLOB_FILE_VALUE_BYTES = 128;
-  private static final double MAX_BLOB_GARBAGE_RATIO = 0.25;
 
   private final Deque<AbstractNativeReference> resources = new ArrayDeque<>();
   private final Cache blockCache = addResource(new LRUCache(BLOCK_CACHE_BYTES, 4, false, 0.5));
@@ -73,24 +69,6 @@ final class DatabaseOptions implements AutoCloseable {
       RocksDB.loadLibrary();
     } catch (UnsatisfiedLinkError e) {
       throw new IOException("cannot load RocksDB: " + e.getMessage(), e);
-    }
-  }
-
-  /** RocksDB's own collection would copy old blob files in every compaction, garbage or not. */
-  static void updateBlobCompaction(RocksDB rocks, ColumnFamilyHandle objects)
-      throws RocksDBException {
-    boolean hasExcessGarbage =
-        rocks.getLongProperty(objects, "rocksdb.live-blob-file-garbage-size")
-            > MAX_BLOB_GARBAGE_RATIO
-                * rocks.getLongProperty(objects, "rocksdb.live-blob-file-size");
-    if (hasExcessGarbage != rocks.getOptions(objects).enableBlobGarbageCollection()) {
-      rocks.setOptions(
-          objects,
-          MutableColumnFamilyOptions.builder()
-              .setEnableBlobGarbageCollection(hasExcessGarbage)
-              .setBlobGarbageCollectionAgeCutoff(1)
-              .setBlobGarbageCollectionForceThreshold(MAX_BLOB_GARBAGE_RATIO)
-              .build());
     }
   }
 

@@ -67,9 +67,8 @@ public final class GitTable {
   }
 
   /** Throws unless the content of an archived object exists. */
-  void verifyArchived(RecordStreams.KeyValue record) {
-    ChangesetReplay.verifyBlob(
-        objects, Decoder.decodeAll(record.value(), GitArchive.Entry::readFrom).content());
+  static void verifyArchived(ContentChecks content, RecordStreams.KeyValue record) {
+    content.verifyBlob(Decoder.decodeAll(record.value(), GitArchive.Entry::readFrom).content());
   }
 
   private static byte[] addPrefix(byte[] key) {

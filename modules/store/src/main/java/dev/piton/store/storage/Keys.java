@@ -124,7 +124,7 @@ final class Keys {
         : addPrefix(LONG_PATH_PREFIX, Digest.compute(bytes).toBytes());
   }
 
-  private static byte[] encodeNumber(byte[] prefix, long number) {
+  static byte[] encodeNumber(byte[] prefix, long number) {
     return ByteBuffer.allocate(1 + Long.BYTES).put(prefix).putLong(number).array();
   }
 

@@ -1,10 +1,13 @@
 package dev.piton.store.storage;
 
+import dev.piton.io.FileOperations;
+import dev.piton.model.CorruptDataException;
 import dev.piton.model.Decoder;
 import dev.piton.model.Encoder;
 import dev.piton.model.ObjectId;
 import dev.piton.model.PitonException;
 import dev.piton.model.StoredObject;
+import dev.piton.pack.PackSet;
 import dev.piton.store.storage.CheckpointFiles.RecordSource;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -12,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
@@ -44,8 +48,9 @@ public final class ObjectExchange {
     return (ids, sink) -> {
       try (Database database = Database.openDamaged(directory, true);
           ObjectSalvage salvage = new ObjectSalvage(database, directory)) {
+        List<PackSet> sets = openReadableSets(directory);
         for (ObjectId id : ids) {
-          if (!salvage.findObject(id).map(sink::test).orElse(true)) {
+          if (!salvage.findObject(id).or(() -> findSealed(sets, id)).map(sink::test).orElse(true)) {
             return;
           }
         }
@@ -53,6 +58,35 @@ public final class ObjectExchange {
         LOG.debug("cannot read objects from directory={}", directory, e);
       }
     };
+  }
+
+  /** Needs no record of the database, which may be unreadable. */
+  private static List<PackSet> openReadableSets(Path directory) throws IOException {
+    List<PackSet> sets = new ArrayList<>();
+    for (Path file : FileOperations.listDirectory(directory)) {
+      if (file.toString().endsWith(PackSet.INDEX_SUFFIX)) {
+        try {
+          sets.add(PackSet.open(file, PackCatalog.FRAMES));
+        } catch (IOException | CorruptDataException e) {
+          LOG.debug("cannot open the index file={}", file, e);
+        }
+      }
+    }
+    return sets;
+  }
+
+  private static Optional<StoredObject> findSealed(List<PackSet> sets, ObjectId id) {
+    for (PackSet set : sets) {
+      try {
+        StoredObject object = set.findObject(id);
+        if (object != null) {
+          return Optional.of(object);
+        }
+      } catch (IOException | CorruptDataException e) {
+        LOG.debug("cannot read {} from a pack", id.describe(), e);
+      }
+    }
+    return Optional.empty();
   }
 
   public static boolean isRequest(byte[] key) {
@@ -78,7 +112,8 @@ public final class ObjectExchange {
     for (ObjectSource source : sources) {
       if (!remainingIds.isEmpty() && sizeBytes.get() < RESPONSE_BYTES) {
         source.readObjects(
-            Set.copyOf(remainingIds),
+            new LinkedHashSet<>(
+                remainingIds), // In order, which keeps the objects of a frame together.
             object -> {
               if (remainingIds.remove(object.id())) {
                 objects.add(object);

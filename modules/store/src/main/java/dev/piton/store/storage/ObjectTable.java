@@ -26,7 +26,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.Function;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The objects of this replica, verified on every read. NOT_FOUND here only means that the replica
@@ -46,7 +46,7 @@ public final class ObjectTable implements TreeSource {
 
   ObjectTable(Database database) {
     this.database = database;
-    this.store = new LooseObjects(database);
+    this.store = new ObjectStore(database);
   }
 
   static int estimateHeapBytes(Tree tree) {
@@ -153,13 +153,19 @@ public final class ObjectTable implements TreeSource {
     }
   }
 
-  boolean hasObject(ObjectId id) {
-    return store.findEncoded(id) != null;
+  /** Returns the unverified stored form, unless the object is absent or only in a pack. */
+  byte @Nullable [] findLoose(ObjectId id) {
+    return store.findLoose(id);
   }
 
-  /** Streams the keys and the unverified stored forms in {@code range}, in key order. */
-  Stream<RecordStreams.KeyValue> streamObjects(RecordStreams.KeyRange range) {
-    return store.streamObjects(range);
+  /** Returns the unverified object, if it exists. */
+  @Nullable StoredObject findObject(ObjectId id) {
+    byte[] encoded = store.findEncoded(id);
+    return encoded == null ? null : new StoredObject(id, encoded);
+  }
+
+  boolean hasObject(ObjectId id) {
+    return store.findEncoded(id) != null;
   }
 
   void deleteObject(WriteBuffer buffer, ObjectId id) {

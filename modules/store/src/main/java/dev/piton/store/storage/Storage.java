@@ -68,6 +68,9 @@ public final class Storage implements AutoCloseable {
         storage.writeGenesis();
       }
       Migrations.migrateDatabase(storage);
+      if (database.checksFiles()) {
+        storage.getSealed().getCatalog().checkFiles();
+      }
       storage.periodicFlush.start();
       return storage;
     } catch (IOException | RuntimeException e) {
@@ -78,6 +81,23 @@ public final class Storage implements AutoCloseable {
 
   public ObjectTable getObjects() {
     return objects;
+  }
+
+  public SealedObjects getSealed() {
+    return database.getSealed();
+  }
+
+  /** Returns the size of RocksDB's blob files, with their garbage. */
+  public long measureLooseBytes() {
+    return database.measureBlobBytes();
+  }
+
+  /**
+   * Rewrites the blob files if their garbage exceeds {@code maxGarbageRatio}, as far as {@code
+   * spareBytes} allows. Returns whether they have shrunk.
+   */
+  public boolean reclaimSpace(double maxGarbageRatio, long spareBytes) {
+    return database.reclaimSpace(maxGarbageRatio, spareBytes);
   }
 
   public MainTable getMain() {
@@ -181,6 +201,7 @@ public final class Storage implements AutoCloseable {
   public void loadSnapshot(Path directory) throws IOException {
     database.loadCheckpoint(directory);
     Migrations.migrateDatabase(this);
+    getSealed().getCatalog().checkFiles();
     backlog.reloadItems();
     startIndexing();
   }

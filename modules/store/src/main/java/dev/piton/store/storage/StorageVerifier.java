@@ -22,7 +22,6 @@ import dev.piton.model.Manifest;
 import dev.piton.model.ManifestId;
 import dev.piton.model.ObjectId;
 import dev.piton.model.ObjectKind;
-import dev.piton.model.PitonException;
 import dev.piton.model.StoredObject;
 import dev.piton.model.Tree;
 import dev.piton.model.TreeId;
@@ -43,6 +42,7 @@ import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -79,6 +79,16 @@ public final class StorageVerifier {
       @Nullable Long appliedIndex,
       @Nullable String stateDigest) {}
 
+  /** What a verification reads. Without packs, both are the same. */
+  public enum Scope {
+    FULL,
+    /**
+     * Skips the content of the packs, which was checked when it was sealed, and which a store
+     * scrubs.
+     */
+    ROUTINE
+  }
+
   private static final byte[] NO_BYTES = {};
 
   private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
@@ -100,11 +110,15 @@ public final class StorageVerifier {
   private final LongAdder draftCount = new LongAdder();
   private final LongAdder objectCount = new LongAdder();
   private final boolean hasWholeEntries;
+  private final Scope scope;
+  private final ContentChecks content;
   private long tipSequence;
 
   private StorageVerifier(
-      Storage actual, Storage expected, boolean hasWholeEntries, Listener listener) {
+      Storage actual, Storage expected, boolean hasWholeEntries, Scope scope, Listener listener) {
     this.hasWholeEntries = hasWholeEntries;
+    this.scope = scope;
+    this.content = new ContentChecks(actual, scope == Scope.FULL ? expected : null);
     this.actual = actual;
     this.expected = expected;
     this.objects = actual.getObjects();
@@ -118,7 +132,7 @@ public final class StorageVerifier {
 
   /** Verifies the checkpoint in {@code workDirectory}, which the caller deletes afterwards. */
   public static Summary verifyCheckpoint(Path workDirectory, Listener listener) throws IOException {
-    return verifyCheckpoint(workDirectory, true, listener);
+    return verifyCheckpoint(workDirectory, true, Scope.FULL, listener);
   }
 
   /**
@@ -126,13 +140,14 @@ public final class StorageVerifier {
    *     history records that were written ahead of the tip
    */
   public static Summary verifyCheckpoint(
-      Path workDirectory, boolean hasWholeEntries, Listener listener) throws IOException {
+      Path workDirectory, boolean hasWholeEntries, Scope scope, Listener listener)
+      throws IOException {
     // Corruption also reaches the verifying thread as an exception.
     Consumer<Throwable> fatalErrorHandler = _ -> {};
     try (Storage actual = Storage.open(workDirectory, fatalErrorHandler);
         Storage expected = Storage.open(workDirectory.resolve("expected"), fatalErrorHandler)) {
       expected.getDatabase().createColumns(ClusterVersion.CURRENT);
-      return new StorageVerifier(actual, expected, hasWholeEntries, listener).verifyAll();
+      return new StorageVerifier(actual, expected, hasWholeEntries, scope, listener).verifyAll();
     } catch (CorruptLogException e) {
       listener.onProblem(String.valueOf(e.getMessage()));
       return new Summary(0, 0, 0, 1, null, null);
@@ -142,6 +157,7 @@ public final class StorageVerifier {
   private Summary verifyAll() {
     findings.runCheck(() -> "the history backlog", actual.getHistory()::indexBacklog);
     findings.runCheck(() -> "main", this::verifyTip);
+    runStage(listPackTasks());
     runStage(listReplayTasks());
     runStage(listComparisonTasks());
     compareIndex(Column.LOOKUPS, Keys.CHUNK_LINK_PREFIX); // The scan of the objects produces these.
@@ -155,6 +171,35 @@ public final class StorageVerifier {
         isIntact ? StateDigests.computeDigest(actual) : null);
   }
 
+  /** A routine verification starts its replay from the last sealed root, which must be complete. */
+  private List<Runnable> listPackTasks() {
+    PackCatalog catalog = actual.getSealed().getCatalog();
+    if (scope == Scope.ROUTINE) {
+      RootWalk walk = new RootWalk(actual, () -> {});
+      return List.of(() ->
+          findings.runCheck(
+              () -> "the last sealed root",
+              () ->
+                  walk.listObjects(
+                      Tree.EMPTY_ID,
+                      walk.readRoot(catalog.getSealedSequence()),
+                      0,
+                      item ->
+                          findings.runCheck(
+                              () -> "path=" + item.path(),
+                              () -> content.requireObject(item.id())))));
+    }
+    return catalog.getSets().stream()
+        .<Runnable>map(set ->
+            () ->
+                findings.runCheck(
+                    () -> "index=" + set.index().name(),
+                    () ->
+                        content.scanSet(
+                            set, () -> findings.runCheck(() -> "", objectCount::increment))))
+        .toList();
+  }
+
   /** These fill {@link #expected}. Those that cannot be split come first. */
   private List<Runnable> listReplayTasks() {
     List<Runnable> tasks = new ArrayList<>();
@@ -163,8 +208,11 @@ public final class StorageVerifier {
     tasks.add(() -> verifyRecords(Column.LOOKUPS, Keys.UPLOAD_PREFIX, this::verifyUpload));
     tasks.add(
         () -> verifyRecords(Column.LOOKUPS, Keys.IDEMPOTENCY_PREFIX, this::verifyIdempotencyKey));
-    tasks.add(
-        () -> verifyRecords(Column.MAIN, GitTable.ARCHIVE_PREFIX, actual.getGit()::verifyArchived));
+    tasks.add(() ->
+        verifyRecords(
+            Column.MAIN,
+            GitTable.ARCHIVE_PREFIX,
+            record -> GitTable.verifyArchived(content, record)));
     // Reading verifies RocksDB's checksums.
     tasks.add(() -> verifyRecords(Column.BLAME, NO_BYTES, _ -> {}));
     tasks.add(() -> verifyRecords(Column.GIT, NO_BYTES, _ -> {}));
@@ -256,11 +304,14 @@ public final class StorageVerifier {
   private void replayMainRange(int rangeIndex) {
     runReplay(
         "main",
-        replay -> {
+        (replay, _) -> {
           long indexedSequence = actual.getReferences().readCursor().sequence();
+          long skippedSequence =
+              scope == Scope.FULL ? 0 : actual.getSealed().getCatalog().getSealedSequence();
+          long count = tipSequence - skippedSequence;
           verifySequences(
-              tipSequence * rangeIndex / RANGE_COUNT,
-              tipSequence * (rangeIndex + 1) / RANGE_COUNT,
+              skippedSequence + count * rangeIndex / RANGE_COUNT,
+              skippedSequence + count * (rangeIndex + 1) / RANGE_COUNT,
               sequence -> verifyLanded(replay, sequence, sequence <= indexedSequence));
         });
   }
@@ -282,7 +333,7 @@ public final class StorageVerifier {
   private void replayDraftRange(int rangeIndex) {
     runReplay(
         "the list of drafts",
-        replay -> {
+        (replay, requirement) -> {
           long indexedLogIndex = actual.getReferences().readCursor().draftIndex();
           long rangeSize = actual.getMain().readAppliedIndex() / RANGE_COUNT;
           KeyRange range =
@@ -297,7 +348,7 @@ public final class StorageVerifier {
               range,
               record -> {
                 ChangesetId id = new Decoder(record.value()).readChangesetId();
-                replay.requireObject(id);
+                requirement.accept(id);
                 replay.verifyContent(
                     id,
                     objects.readChangeset(id),
@@ -306,10 +357,18 @@ public final class StorageVerifier {
         });
   }
 
-  private void runReplay(String subject, Consumer<ChangesetReplay> task) {
+  /** The second argument of {@code task} lists an object for {@link #verifyObjects} to find. */
+  private void runReplay(String subject, BiConsumer<ChangesetReplay, Consumer<ObjectId>> task) {
     WriteBuffer buffer = expected.createBuffer();
+    Consumer<ObjectId> requirement =
+        id -> {
+          buffer.addRecord(Column.REFERENCES, id.toKey(), NO_BYTES);
+          buffer.spillIfLarge();
+        };
     findings.runCheck(
-        () -> subject, () -> task.accept(new ChangesetReplay(actual, buffer, findings)));
+        () -> subject,
+        () ->
+            task.accept(new ChangesetReplay(actual, content, requirement, findings), requirement));
     buffer.writeRecords();
   }
 
@@ -361,7 +420,8 @@ public final class StorageVerifier {
   private void verifyObject(byte[] key, byte @Nullable [] value, byte @Nullable [] requirement) {
     ObjectId id = ObjectId.fromKey(key, 0);
     if (value == null) {
-      throw PitonException.notFound(id.describe() + " does not exist");
+      content.requireSealed(id);
+      return;
     }
     objectCount.increment();
     StoredObject object = new StoredObject(id, value);
@@ -397,6 +457,26 @@ public final class StorageVerifier {
     WriteBuffer buffer = expected.createBuffer();
     UploadTable.addRecords(buffer, object, 0);
     buffer.writeRecords();
+    requireEqual(
+        "the upload record has manifest",
+        objects.findBlob(manifest.blob()).manifest(),
+        object.id());
+    if (content.readsAllChunks(manifest)) {
+      verifyChunks(object, manifest);
+      return;
+    }
+    for (BlobId chunk : manifest.chunks()) {
+      findings.runCheck(
+          object.id()::describe,
+          () -> {
+            if (content.requireObject(chunk).isPresent()) {
+              objects.readObject(chunk);
+            }
+          });
+    }
+  }
+
+  private void verifyChunks(StoredObject object, Manifest manifest) {
     MessageDigest hasher = Digest.createHasher();
 
     for (BlobId chunk : manifest.chunks()) {
@@ -412,10 +492,6 @@ public final class StorageVerifier {
               chunk -> findings.runCheck(object.id()::describe, () -> objects.readObject(chunk)));
     }
     requireEqual("the chunks have digest", digest, manifest.blob().digest());
-    requireEqual(
-        "the upload record has manifest",
-        objects.findBlob(manifest.blob()).manifest(),
-        object.id());
   }
 
   private void verifyUpload(KeyValue record) {
@@ -426,7 +502,7 @@ public final class StorageVerifier {
       objects.readObject(upload.id());
     } else {
       requireEqual("blob", blob.id(), upload.id());
-      ChangesetReplay.verifyBlob(objects, blob);
+      content.verifyBlob(blob);
     }
   }
 
@@ -466,7 +542,7 @@ public final class StorageVerifier {
   private void verifyObjects(KeyRange range) {
     joinRecords(
         Column.OBJECTS,
-        () -> objects.streamObjects(range),
+        () -> RecordStreams.streamRecords(actual.getDatabase(), Column.OBJECTS, range),
         Column.REFERENCES,
         range,
         this::verifyObject);

@@ -42,9 +42,13 @@ public final class WriteBuffer {
     afterWrite = action;
   }
 
+  boolean isLarge() {
+    return sizeBytes >= SPILL_BYTES;
+  }
+
   /** Bounds memory by writing early. Every record so far must be harmless without the rest. */
   void spillIfLarge() {
-    if (sizeBytes >= SPILL_BYTES) {
+    if (isLarge()) {
       writeRecords();
     }
   }

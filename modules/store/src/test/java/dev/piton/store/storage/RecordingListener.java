@@ -20,7 +20,8 @@ public final class RecordingListener implements StorageVerifier.Listener {
       throws IOException {
     RecordingListener listener = new RecordingListener();
     StorageVerifier.Summary summary =
-        StorageVerifier.verifyCheckpoint(workDirectory, hasWholeEntries, listener);
+        StorageVerifier.verifyCheckpoint(
+            workDirectory, hasWholeEntries, StorageVerifier.Scope.FULL, listener);
     assertThat(summary.problemCount()).isEqualTo(listener.problems.size());
     return listener.problems;
   }

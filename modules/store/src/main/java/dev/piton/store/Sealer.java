@@ -1,0 +1,264 @@
+package dev.piton.store;
+
+import dev.piton.api.ClusterVersion;
+import dev.piton.api.Deadline;
+import dev.piton.consensus.LogStatus;
+import dev.piton.consensus.ReplicatedLog;
+import dev.piton.model.PitonException;
+import dev.piton.store.replication.LogClient;
+import dev.piton.store.storage.RangePlanner;
+import dev.piton.store.storage.RangeSealer;
+import dev.piton.store.storage.SealedRange;
+import dev.piton.store.storage.Storage;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.OffsetDateTime;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Seals old history into packs and returns its space, on one thread: routinely, and for each
+ * request to compact. No write and no read waits for it. Thread-safe.
+ */
+final class Sealer implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Sealer.class);
+
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration RETRY_INTERVAL = Duration.ofMinutes(5);
+
+  /** Jobs and drafts still read the roots of the last hour. */
+  private static final Duration MIN_AGE = Duration.ofHours(1);
+
+  /** An imported changeset can have any time. */
+  private static final long MAX_RECENT_CHANGESET_COUNT = 100_000;
+
+  private static final double ROUTINE_GARBAGE_RATIO = 0.25;
+  private static final double COMPACTION_GARBAGE_RATIO = 0.02;
+
+  /** A compaction stops waiting for a derivation or a snapshot that makes no progress. */
+  private static final Duration DERIVATION_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final Duration SNAPSHOT_TIMEOUT = Duration.ofMinutes(10);
+
+  /** Beyond the reserve, for the writes between two checks of the free space. */
+  private static final long SPACE_MARGIN_BYTES = 256L << 20;
+
+  private static final int STEPS_PER_SPACE_CHECK = 128;
+  private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
+
+  private record Request(long sequence, Runnable commitEntry, CompletableFuture<Void> result) {}
+
+  private final Storage storage;
+  private final StoreOptions options;
+  private final ReplicatedLog log;
+  private final LogClient logClient;
+  private final LongSupplier derivedSequence;
+  private final RangePlanner planner;
+  private final BlockingQueue<Request> requests = new LinkedBlockingQueue<>();
+  private final Thread thread =
+      Thread.ofPlatform().name("piton-sealer").daemon().unstarted(this::runLoop);
+  private volatile boolean isClosed;
+  private long stepCount;
+
+  /** Whether loose copies may have been deleted since the last compaction of their keys. */
+  private boolean hasGarbage = true;
+
+  /** A snapshot through this log index links files that the database has dropped; or -1. */
+  private long staleSnapshotIndex = -1;
+
+  /**
+   * @param derivedSequence the sequence through which every derivation has read the objects
+   */
+  Sealer(
+      Storage storage,
+      StoreOptions options,
+      ReplicatedLog log,
+      LogClient logClient,
+      LongSupplier derivedSequence) {
+    this.storage = storage;
+    this.options = options;
+    this.log = log;
+    this.logClient = logClient;
+    this.derivedSequence = derivedSequence;
+    this.planner = new RangePlanner(storage, RangePlanner.DEFAULT_MAX_WEIGHT);
+    thread.start();
+  }
+
+  /**
+   * Seals everything through {@code sequence}, which is applied, and frees the space.
+   *
+   * @param commitEntry commits any log entry, since a snapshot needs a new index
+   */
+  CompletableFuture<Void> requestCompaction(long sequence, Runnable commitEntry) {
+    Request request = new Request(sequence, commitEntry, new CompletableFuture<>());
+    requests.add(request);
+    if (isClosed) {
+      request.result().completeExceptionally(createStopError());
+    }
+    return request.result();
+  }
+
+  private void runLoop() {
+    Duration delay = POLL_INTERVAL;
+    while (!isClosed) {
+      Request request = null;
+      try {
+        request = requests.poll(delay.toMillis(), TimeUnit.MILLISECONDS);
+        delay = POLL_INTERVAL;
+        if (request != null) {
+          compactHistory(request);
+          request.result().complete(null);
+        } else if (logClient.getClusterVersion() >= ClusterVersion.V7) {
+          sealDueRanges(); // A store of 0.6.0 could not load a snapshot with packs.
+        }
+      } catch (InterruptedException | IOException | RuntimeException e) {
+        if (request != null) {
+          request.result().completeExceptionally(isClosed ? createStopError() : e);
+        } else if (!isClosed) {
+          LOGGER.warn("sealing is postponed: {}", e.toString());
+          delay = RETRY_INTERVAL;
+        }
+      }
+    }
+    requests.forEach(request -> request.result().completeExceptionally(createStopError()));
+  }
+
+  private void sealDueRanges() throws IOException {
+    long recentSequence = logClient.getTip().sequence() - MAX_RECENT_CHANGESET_COUNT;
+    OffsetDateTime recentTime = logClient.readTime().minus(MIN_AGE);
+    long maxSequence = Math.min(derivedSequence.getAsLong(), logClient.getTip().sequence());
+    sealRanges(
+        Math.clamp(CORE_COUNT / 8, 1, 4),
+        () ->
+            requests.isEmpty()
+                ? planner.findDueRange(
+                    maxSequence,
+                    changeset ->
+                        changeset.getLandedSequence() <= recentSequence
+                            || changeset.description().time().isBefore(recentTime))
+                : Optional.empty());
+    if (hasGarbage && storage.getSealed().getCatalog().getSealedSequence() > 0) {
+      reclaimSpace(ROUTINE_GARBAGE_RATIO);
+    }
+    requestFreshSnapshot();
+  }
+
+  private void compactHistory(Request request) throws IOException {
+    awaitDerivations(request.sequence());
+    sealRanges(
+        Math.clamp(CORE_COUNT / 4, 1, 8), () -> planner.findRangeThrough(request.sequence()));
+    boolean hasShrunk;
+    do { // With little free space, one pass rewrites only the oldest files.
+      hasShrunk = reclaimSpace(COMPACTION_GARBAGE_RATIO);
+      staleSnapshotIndex = log.getStatus().appliedIndex();
+      request.commitEntry().run();
+      Deadline deadline = Deadline.after(SNAPSHOT_TIMEOUT);
+      while (!requestFreshSnapshot()) {
+        if (deadline.isExpired() || log.getStatus().snapshotError() != null) {
+          throw PitonException.unavailable(
+              "the history is sealed, but the store cannot save the snapshot that frees its space");
+        }
+        Deadline.after(LogClient.RETRY_INTERVAL).sleepUntilExpired();
+      }
+    } while (hasShrunk);
+  }
+
+  /** A derivation reads history in the order of main, which is slow in packs. */
+  private void awaitDerivations(long sequence) {
+    long lastSequence = -1;
+    Deadline deadline = Deadline.after(DERIVATION_TIMEOUT);
+    while (lastSequence < sequence && !deadline.isExpired()) {
+      Deadline.after(LogClient.RETRY_INTERVAL).sleepUntilExpired();
+      long currentSequence = derivedSequence.getAsLong();
+      if (currentSequence > lastSequence) {
+        deadline = Deadline.after(DERIVATION_TIMEOUT);
+      }
+      lastSequence = currentSequence;
+    }
+  }
+
+  private void sealRanges(int threadCount, Supplier<Optional<SealedRange.Bounds>> plan)
+      throws IOException {
+    try (ExecutorService executor =
+        Executors.newFixedThreadPool(
+            threadCount, Thread.ofPlatform().name("piton-packer-", 0).daemon().factory())) {
+      RangeSealer sealer = new RangeSealer(storage, executor, this::checkStep);
+      sealer.finishRanges();
+      for (Optional<SealedRange.Bounds> next = plan.get(); next.isPresent(); next = plan.get()) {
+        // A migration could otherwise need space for all its packs before it frees any.
+        if (hasGarbage && measureSpareBytes() < storage.measureLooseBytes()) {
+          reclaimSpace(ROUTINE_GARBAGE_RATIO);
+          requestFreshSnapshot();
+        }
+        hasGarbage = true;
+        sealer.sealRange(next.get());
+        LOGGER.info("sealed the history through sequence={}", next.get().throughSequence());
+      }
+    }
+  }
+
+  /** Returns whether the database has shrunk. */
+  private boolean reclaimSpace(double maxGarbageRatio) {
+    hasGarbage = storage.reclaimSpace(maxGarbageRatio, measureSpareBytes());
+    if (hasGarbage) {
+      staleSnapshotIndex = log.getStatus().appliedIndex();
+    }
+    return hasGarbage;
+  }
+
+  /** Returns whether the snapshot is already fresh. */
+  private boolean requestFreshSnapshot() {
+    LogStatus status = log.getStatus();
+    if (status.snapshotIndex() <= staleSnapshotIndex
+        && status.appliedIndex() > staleSnapshotIndex) {
+      log.requestSnapshot();
+    }
+    return status.snapshotIndex() > staleSnapshotIndex;
+  }
+
+  private long measureSpareBytes() {
+    return options.dataDirectory().toFile().getUsableSpace()
+        - options.diskReserveBytes()
+        - SPACE_MARGIN_BYTES;
+  }
+
+  private void checkStep() {
+    if (isClosed) {
+      throw createStopError();
+    }
+    if (stepCount++ % STEPS_PER_SPACE_CHECK == 0 && measureSpareBytes() < 0) {
+      throw PitonException.overloaded(
+          "sealing needs free space beyond disk_reserve_bytes=" + options.diskReserveBytes());
+    }
+  }
+
+  private static PitonException createStopError() {
+    return PitonException.unavailable("the store is stopping");
+  }
+
+  /** Makes the thread end soon. A compaction of RocksDB ends only when the storage is closed. */
+  void stop() {
+    isClosed = true;
+    thread.interrupt();
+  }
+
+  /** Waits for the thread, since a store that restarts uses the same work directory. */
+  @Override
+  public void close() {
+    stop();
+    try {
+      thread.join(POLL_INTERVAL);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package dev.piton.store;
+
+import dev.piton.api.Caller;
+import dev.piton.api.ClusterVersion;
+import dev.piton.api.ServiceCall;
+import dev.piton.api.ServiceMethod;
+import dev.piton.model.Codec;
+import dev.piton.model.PitonException;
+import dev.piton.store.replication.LogClient;
+import dev.piton.store.storage.PackCatalog;
+import dev.piton.store.storage.SealedFile;
+import dev.piton.store.storage.SealedObjects;
+import dev.piton.store.storage.Storage;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+
+/** The background work on one store's packs. Thread-safe. */
+public final class StorePacks {
+  private static final ServiceMethod<Boolean, Boolean> COMMIT_ENTRY =
+      new ServiceMethod<>("packs.commit-entry", ServiceCall.Kind.WRITE, Codec.NONE, Codec.NONE);
+
+  private final Store store;
+  private final SealedObjects sealed;
+  private final LogClient logClient;
+  private final Sealer sealer;
+  private final PackScrubber scrubber;
+
+  StorePacks(
+      Store store,
+      Storage storage,
+      StoreOptions options,
+      LogClient logClient,
+      LongSupplier derivedSequence) {
+    this.store = store;
+    this.sealed = storage.getSealed();
+    this.logClient = logClient;
+    sealer = new Sealer(storage, options, store.getLog(), logClient, derivedSequence);
+    scrubber = new PackScrubber(sealed, store.getLog(), options.fatalErrorHandler());
+    store
+        .getServices()
+        .addHandler(
+            COMMIT_ENTRY,
+            (_, _) -> {
+              store.commitEmptyEntry();
+              return true;
+            });
+  }
+
+  /** Starts to seal main through {@code sequence}. The future completes once the space is free. */
+  public CompletableFuture<Void> startCompaction(Caller caller, long sequence) {
+    logClient.requireClusterVersion(ClusterVersion.V7, "a compaction");
+    long tipSequence = store.readMain().sequence();
+    if (sequence < 0 || sequence > tipSequence) {
+      throw PitonException.invalidRequest(
+          "sequence=" + sequence + " is not on main, whose tip has sequence=" + tipSequence);
+    }
+    return sealer.requestCompaction(sequence, () -> COMMIT_ENTRY.call(store, caller, true));
+  }
+
+  /** It never blocks. */
+  public PackStatus getStatus() {
+    PackCatalog catalog = sealed.getLastCatalog();
+    return new PackStatus(
+        catalog.getSealedSequence(),
+        catalog.listFiles().stream().mapToLong(SealedFile::sizeBytes).sum(),
+        scrubber.getDamagedFileCount());
+  }
+
+  PackScrubber getScrubber() {
+    return scrubber;
+  }
+
+  /** Stops the threads around {@code closeStorage}, which ends their calls of RocksDB. */
+  void stopAround(Runnable closeStorage) {
+    scrubber.close();
+    sealer.stop();
+    closeStorage.run();
+    sealer.close();
+  }
+}

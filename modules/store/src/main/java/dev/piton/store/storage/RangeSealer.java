@@ -1,0 +1,153 @@
+package dev.piton.store.storage;
+
+import dev.piton.io.FileOperations;
+import dev.piton.model.CorruptDataException;
+import dev.piton.model.ObjectId;
+import dev.piton.model.PitonException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * Moves the objects of a range from RocksDB into packs. No log entry is involved, since the set of
+ * readable objects never changes. After a crash or a failure at any step, {@link #finishRanges}
+ * completes or discards the work. One thread at a time may use a database's sealers.
+ *
+ * @param executor compresses frames
+ * @param stepListener runs often, and may throw to end the work
+ */
+public record RangeSealer(Storage storage, Executor executor, Runnable stepListener) {
+  /** Seals {@code bounds}, which follows the last range, or starts where an existing one does. */
+  public void sealRange(SealedRange.Bounds bounds) throws IOException {
+    SealedObjects sealed = storage.getSealed();
+    PackCatalog catalog = sealed.getCatalog();
+    Path workDirectory = storage.getDatabase().getSealingDirectory();
+    FileOperations.deleteRecursively(workDirectory);
+    Files.createDirectory(workDirectory);
+    try {
+      SealedRange range =
+          new RangeWriter(storage, bounds, workDirectory, executor, stepListener).writeRange();
+      loosenObjects(catalog, range, workDirectory);
+      stepListener.run();
+      catalog = sealed.addRange(catalog, range, workDirectory);
+      stepListener.run();
+      deleteLooseCopies(catalog, range);
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    } finally {
+      FileOperations.deleteRecursively(workDirectory);
+    }
+    sealed.deleteUnlistedFiles();
+    stepListener.run();
+  }
+
+  /** Completes what a crash, a failure, a snapshot or a repair has left unfinished. */
+  public void finishRanges() throws IOException {
+    SealedObjects sealed = storage.getSealed();
+    FileOperations.deleteRecursively(storage.getDatabase().getSealingDirectory());
+    sealed.deleteUnlistedFiles();
+    for (SealedRange range : sealed.getCatalog().getRanges()) {
+      PackCatalog catalog = sealed.getCatalog();
+      if (!catalog.getRanges().contains(range)) {
+        throw PitonException.unavailable("the store has loaded a snapshot");
+      }
+      switch (range.state()) {
+        case LOOSE -> sealRange(range.bounds());
+        case COPIED -> deleteLooseCopies(catalog, range);
+        case SEALED -> {}
+      }
+    }
+  }
+
+  /**
+   * Copies sealed objects back into RocksDB: those that the range has returned to main, as a revert
+   * does, and any that the range's earlier packs have and its new ones lack.
+   */
+  private void loosenObjects(PackCatalog catalog, SealedRange range, Path workDirectory)
+      throws IOException {
+    ObjectTable objects = storage.getObjects();
+    WriteBuffer buffer = storage.createBuffer();
+    Consumer<ObjectId> loosen =
+        id -> {
+          if (objects.findLoose(id) == null) {
+            objects.addObject(buffer, objects.readObject(id));
+            buffer.spillIfLarge();
+          }
+        };
+    SealedRange.Bounds bounds = range.bounds();
+    RootWalk walk = new RootWalk(storage, stepListener);
+    if (!catalog.getSets().isEmpty()) {
+      walk.listObjects(
+          walk.readRoot(bounds.afterSequence()),
+          walk.readRoot(bounds.throughSequence()),
+          0,
+          item -> loosen.accept(item.id()));
+    }
+    PackCatalog replacement = new PackCatalog(workDirectory, 0, List.of(range));
+    for (SealedRange replaced : catalog.getRanges()) {
+      if (replaced.bounds().afterSequence() == bounds.afterSequence()) {
+        visitObjects(
+            catalog,
+            replaced,
+            id -> {
+              if (!hasObject(replacement, id)) {
+                loosen.accept(id);
+              }
+            });
+      }
+    }
+    buffer.writeRecords();
+  }
+
+  private static boolean hasObject(PackCatalog catalog, ObjectId id) {
+    try {
+      return catalog.searchSets(id.kind(), set -> set.findContent(id)) != null;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Deletes only ids that it has just computed from the content of a recorded pack. */
+  private void deleteLooseCopies(PackCatalog catalog, SealedRange range) {
+    SealedObjects sealed = storage.getSealed();
+    RootWalk walk = new RootWalk(storage, stepListener);
+    Predicate<ObjectId> isInTip =
+        walk.collectPrefixes(
+            walk.readRoot(range.bounds().throughSequence()), storage.getMain().readTip().root());
+    WriteBuffer buffer = storage.createBuffer();
+    visitObjects(
+        catalog,
+        range,
+        id -> {
+          if (!isInTip.test(id)) {
+            storage.getObjects().deleteObject(buffer, id);
+          }
+          if (buffer.isLarge()) {
+            sealed.runIfCurrent(catalog, buffer::writeRecords);
+          }
+        });
+    sealed.runIfCurrent(catalog, buffer::writeRecords);
+    stepListener.run();
+    sealed.writeRange(catalog, range.withState(SealedRange.State.SEALED));
+  }
+
+  private void visitObjects(PackCatalog catalog, SealedRange range, Consumer<ObjectId> visitor) {
+    try {
+      for (SealedRange.SetFiles set : range.sets()) {
+        catalog
+            .openSet(set)
+            .verifyObjects((id, _) -> {
+              stepListener.run();
+              visitor.accept(id);
+            });
+      }
+    } catch (IOException | CorruptDataException e) {
+      throw storage.getSealed().reportFailure(catalog, e);
+    }
+  }
+}

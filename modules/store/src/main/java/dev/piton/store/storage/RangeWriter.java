@@ -1,0 +1,135 @@
+package dev.piton.store.storage;
+
+import dev.piton.model.CorruptDataException;
+import dev.piton.model.Decoder;
+import dev.piton.model.ObjectId;
+import dev.piton.model.ObjectKind;
+import dev.piton.model.RepositoryPath;
+import dev.piton.model.Tree;
+import dev.piton.pack.PackItem;
+import dev.piton.pack.PackSet;
+import dev.piton.pack.PackSetWriter;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/**
+ * Writes the packs of one range: the trees and blobs that its changesets replaced, less those of
+ * its last root. They depend on main alone, so stores with equal heaps and the same zstd write
+ * equal files. Not thread-safe.
+ */
+final class RangeWriter {
+  /** Changesets, pages and manifests stay loose: they are small, and queries read them in order. */
+  static final List<ObjectKind> SEALED_KINDS = List.of(ObjectKind.TREE, ObjectKind.BLOB);
+
+  /** An item takes about 200 bytes. A range with more gets several sets of each kind. */
+  private static final long MAX_ITEM_COUNT =
+      Math.min(2 << 20, Runtime.getRuntime().maxMemory() / 1024);
+
+  private final Storage storage;
+  private final SealedRange.Bounds bounds;
+  private final Path directory;
+  private final Executor executor;
+  private final Runnable stepListener;
+  private final List<SealedRange.SetFiles> sets = new ArrayList<>();
+  private final Map<ObjectId, PackItem> items = new HashMap<>();
+  private final Map<RepositoryPath, RepositoryPath> sharedPaths = new HashMap<>();
+
+  RangeWriter(
+      Storage storage,
+      SealedRange.Bounds bounds,
+      Path directory,
+      Executor executor,
+      Runnable stepListener) {
+    this.storage = storage;
+    this.bounds = bounds;
+    this.directory = directory;
+    this.executor = executor;
+    this.stepListener = stepListener;
+  }
+
+  /** Returns once the files are synced, and have been read back. */
+  SealedRange writeRange() {
+    RootWalk walk = new RootWalk(storage, stepListener);
+    Predicate<ObjectId> isInLastRoot =
+        walk.collectPrefixes(Tree.EMPTY_ID, walk.readRoot(bounds.throughSequence()));
+    for (long sequence = bounds.afterSequence() + 1;
+        sequence <= bounds.throughSequence();
+        sequence++) {
+      walk.listObjects(
+          walk.readRoot(sequence),
+          walk.readRoot(sequence - 1),
+          sequence,
+          item -> {
+            if (!isInLastRoot.test(item.id())) {
+              addItem(item);
+            }
+          });
+    }
+    writeSets();
+    return new SealedRange(bounds, SealedRange.State.COPIED, List.copyOf(sets));
+  }
+
+  private void addItem(PackItem item) {
+    RepositoryPath path = sharedPaths.computeIfAbsent(item.path(), Function.identity());
+    items.putIfAbsent(item.id(), new PackItem(item.id(), path, item.chunkIndex(), item.sequence()));
+    if (items.size() >= MAX_ITEM_COUNT) {
+      writeSets();
+    }
+  }
+
+  private void writeSets() {
+    for (ObjectKind kind : SEALED_KINDS) {
+      List<ObjectId> ids =
+          items.values().stream()
+              .filter(item -> item.id().kind() == kind)
+              .sorted(PackItem.ORDER.thenComparingLong(item -> item.id().digest().word0()))
+              .map(PackItem::id)
+              .toList();
+      if (!ids.isEmpty()) {
+        try {
+          sets.add(writeSet(kind, ids));
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
+      }
+    }
+    items.clear();
+    sharedPaths.clear();
+  }
+
+  private SealedRange.SetFiles writeSet(ObjectKind kind, List<ObjectId> ids) throws IOException {
+    String name = "p" + bounds.afterSequence() + "-" + bounds.throughSequence() + "-" + sets.size();
+    Path indexFile;
+    try (var writer =
+        new PackSetWriter(directory, name, PackSetWriter.DEFAULT_PACK_BYTES, executor)) {
+      for (ObjectId id : ids) {
+        stepListener.run();
+        writer.addObject(storage.getObjects().readUnverified(id));
+      }
+      indexFile = writer.finish();
+    } catch (CorruptDataException e) {
+      throw storage.getDatabase().reportCorruption(e); // The writer verifies each object.
+    }
+    PackSet set = PackSet.open(indexFile, PackCatalog.FRAMES);
+    Iterator<ObjectId> expectedIds = ids.iterator();
+    set.verifyObjects((id, _) -> {
+      stepListener.run();
+      Findings.requireEqual("a new pack has object", id, expectedIds.next());
+    });
+    Decoder.check(!expectedIds.hasNext(), "a new pack lacks an object");
+    List<SealedFile> packs = new ArrayList<>();
+    for (String packName : set.listPackNames()) {
+      packs.add(SealedFile.describeFile(directory.resolve(packName), _ -> {}));
+    }
+    return new SealedRange.SetFiles(kind, SealedFile.describeFile(indexFile, _ -> {}), packs);
+  }
+}

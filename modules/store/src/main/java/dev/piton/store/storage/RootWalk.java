@@ -1,0 +1,44 @@
+package dev.piton.store.storage;
+
+import dev.piton.model.ObjectId;
+import dev.piton.model.TreeId;
+import dev.piton.pack.ObjectDiff;
+import dev.piton.pack.PackItem;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+
+/**
+ * Compares the roots of main, for the trees and blobs that can be sealed.
+ *
+ * @param stepListener runs for each listed object, and may throw to end the walk
+ */
+record RootWalk(Storage storage, Runnable stepListener) {
+  TreeId readRoot(long sequence) {
+    return storage.getObjects().readChangeset(storage.getMain().readChangesetId(sequence)).root();
+  }
+
+  /** Lists the objects of {@code target} that {@code base} lacks at the same path. */
+  void listObjects(TreeId base, TreeId target, long sequence, Consumer<PackItem> sink) {
+    ObjectDiff.listObjects(
+        storage.getObjects()::readObject,
+        base,
+        target,
+        sequence,
+        item -> {
+          stepListener.run();
+          if (RangeWriter.SEALED_KINDS.contains(item.id().kind())) {
+            sink.accept(item);
+          }
+        });
+  }
+
+  /** Returns a test for those objects, by 8 bytes of each digest, so with rare false positives. */
+  Predicate<ObjectId> collectPrefixes(TreeId base, TreeId target) {
+    LongStream.Builder builder = LongStream.builder();
+    listObjects(base, target, 0, item -> builder.add(item.id().digest().word0()));
+    long[] prefixes = builder.build().sorted().toArray();
+    return id -> Arrays.binarySearch(prefixes, id.digest().word0()) >= 0;
+  }
+}

@@ -1,0 +1,214 @@
+package dev.piton.store.storage;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.piton.consensus.CorruptLogException;
+import dev.piton.consensus.SystemError;
+import dev.piton.io.FileOperations;
+import dev.piton.model.CorruptDataException;
+import dev.piton.model.ObjectId;
+import dev.piton.model.PitonException;
+import dev.piton.model.StoredObject;
+import dev.piton.pack.PackSet;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The packs of one {@link Database}. A file is durable before a record lists it, and is deleted
+ * only after the record that unlists it is. A crash keeps a prefix of the database's writes, so it
+ * never keeps the deletion of a loose copy without the record of its pack.
+ *
+ * <p>Thread-safe, but only one thread may change the ranges.
+ */
+public final class SealedObjects {
+  private final Database database;
+
+  /** Keeps the ranges constant while a checkpoint links their files. */
+  private final ReadWriteLock filesLock = new ReentrantReadWriteLock();
+
+  private volatile @Nullable PackCatalog catalog;
+
+  SealedObjects(Database database) {
+    this.database = database;
+  }
+
+  public PackCatalog getCatalog() {
+    PackCatalog current = catalog;
+    return current != null && isCurrent(current) ? current : loadCatalog();
+  }
+
+  /**
+   * Returns the catalog that was last read, without blocking. The storage must have been opened.
+   */
+  public PackCatalog getLastCatalog() {
+    return requireNonNull(catalog);
+  }
+
+  private synchronized PackCatalog loadCatalog() {
+    PackCatalog current = catalog;
+    if (current == null || !isCurrent(current)) {
+      long openCount = database.getOpenCount();
+      current = new PackCatalog(database.getPath(), openCount, SealedRange.readRanges(database));
+      catalog = current;
+    }
+    return current;
+  }
+
+  /** Returns false from before any file of {@code candidate} is deleted or replaced. */
+  @SuppressWarnings("ReferenceEquality")
+  boolean isCurrent(PackCatalog candidate) {
+    return candidate == catalog && database.isOpenAt(candidate.getOpenCount());
+  }
+
+  /** Returns null if {@code source} lacks the object, or is no longer current. */
+  @Nullable StoredObject findObject(PackCatalog source, ObjectId id) {
+    return searchSets(source, id, set -> set.findObject(id));
+  }
+
+  /** Returns whether an index lists the prefix of {@code id}. It decodes no frame. */
+  boolean mayHaveObject(ObjectId id) {
+    return searchSets(getCatalog(), id, set -> set.mayHaveObject(id) ? id : null) != null;
+  }
+
+  private <T> @Nullable T searchSets(
+      PackCatalog source, ObjectId id, PackCatalog.SetLookup<T> lookup) {
+    if (source.getSets().isEmpty()) {
+      return null;
+    }
+    try {
+      return database
+          .runFileRead(() -> Optional.ofNullable(source.searchSets(id.kind(), lookup)))
+          .orElse(null);
+    } catch (IOException | CorruptDataException e) {
+      if (isCurrent(source)) {
+        throw reportFailure(source, e);
+      }
+      return null;
+    }
+  }
+
+  /** Reports damage as the database's, unless the files of {@code source} have been replaced. */
+  PitonException reportFailure(PackCatalog source, Exception failure) {
+    return isDamage(source, failure)
+        ? database.reportCorruption(failure)
+        : PitonException.unavailable("cannot read a pack: " + failure.getMessage(), failure);
+  }
+
+  private boolean isDamage(PackCatalog source, Exception failure) {
+    boolean isDamage =
+        failure instanceof CorruptDataException || SystemError.EIO.isCauseOf(failure);
+    try {
+      source.checkFiles();
+    } catch (CorruptLogException _) {
+      isDamage = true;
+    }
+    return isDamage && isCurrent(source);
+  }
+
+  /**
+   * Reads {@code file} of {@code source}, and returns its damage, which is not reported. It returns
+   * nothing if the file is intact, has been replaced, or cannot be read for another reason.
+   */
+  public Optional<Exception> findDamage(
+      PackCatalog source, SealedFile file, IntConsumer progressSink) {
+    try {
+      file.verifyContent(database.getPath(), progressSink);
+      return Optional.empty();
+    } catch (IOException | CorruptDataException e) {
+      return isDamage(source, e) ? Optional.of(e) : Optional.empty();
+    }
+  }
+
+  /** Runs {@code saveRecords}, which creates {@code target}, and links the files that they list. */
+  void saveCheckpoint(Path target, Runnable saveRecords) {
+    filesLock.readLock().lock();
+    try {
+      saveRecords.run();
+      linkFiles(getCatalog().listFiles(), database.getPath(), target);
+    } catch (IOException e) {
+      throw PitonException.unavailable("cannot link the packs into directory=" + target, e);
+    } finally {
+      filesLock.readLock().unlock();
+    }
+  }
+
+  static void linkFiles(List<SealedFile> files, Path source, Path target) throws IOException {
+    for (SealedFile file : files) {
+      Files.createLink(target.resolve(file.name()), source.resolve(file.name()));
+    }
+    if (!files.isEmpty()) {
+      FileOperations.syncPath(target);
+    }
+  }
+
+  /** Runs {@code change} against the database of {@code expected}, or throws UNAVAILABLE. */
+  void runIfCurrent(PackCatalog expected, Runnable change) {
+    database.runWithoutReload(() -> {
+      if (!isCurrent(expected)) {
+        throw PitonException.unavailable("the store is stopping or has loaded a snapshot");
+      }
+      change.run();
+      return expected;
+    });
+  }
+
+  /** Links the synced files of {@code range} from {@code source}, and then records it. */
+  PackCatalog addRange(PackCatalog expected, SealedRange range, Path source) {
+    runIfCurrent(
+        expected,
+        () -> {
+          try {
+            linkFiles(range.streamFiles().toList(), source, database.getPath());
+          } catch (IOException e) {
+            throw PitonException.unavailable("cannot link new packs: " + e, e);
+          }
+        });
+    return writeRange(expected, range);
+  }
+
+  /** Returns the new catalog. */
+  PackCatalog writeRange(PackCatalog expected, SealedRange range) {
+    PackCatalog updated = expected.withRange(range);
+    WriteBuffer buffer = new WriteBuffer(database);
+    range.addRecord(buffer);
+    runIfCurrent(
+        expected,
+        () -> {
+          filesLock.writeLock().lock();
+          try {
+            buffer.writeRecords();
+            synchronized (this) {
+              catalog = updated;
+            }
+          } finally {
+            filesLock.writeLock().unlock();
+          }
+        });
+    return updated;
+  }
+
+  /** Deletes the files of replaced ranges, and those that a crash or a failure left unrecorded. */
+  void deleteUnlistedFiles() throws IOException {
+    PackCatalog current = getCatalog();
+    Set<String> listedNames =
+        current.listFiles().stream().map(SealedFile::name).collect(Collectors.toSet());
+    List<Path> files =
+        FileOperations.listDirectory(database.getPath()).stream()
+            .filter(file -> PackSet.isSetFile(file.getFileName().toString()))
+            .filter(file -> !listedNames.contains(file.getFileName().toString()))
+            .toList();
+    if (!files.isEmpty()) {
+      database.flushWrites();
+      runIfCurrent(current, () -> files.forEach(file -> file.toFile().delete()));
+    }
+  }
+}
