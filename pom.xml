@@ -20,6 +20,7 @@
     <module>modules/testing</module>
     <module>modules/query</module>
     <module>modules/merge</module>
+    <module>modules/search</module>
     <module>modules/client</module>
     <module>modules/pack</module>
     <module>modules/consensus</module>
@@ -84,6 +85,11 @@
       <dependency>
         <groupId>dev.piton</groupId>
         <artifactId>piton-query</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.piton</groupId>
+        <artifactId>piton-search</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

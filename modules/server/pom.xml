@@ -41,6 +41,10 @@
     </dependency>
     <dependency>
       <groupId>dev.piton</groupId>
+      <artifactId>piton-search</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.piton</groupId>
       <artifactId>piton-merge</artifactId>
     </dependency>
     <dependency>

@@ -49,6 +49,7 @@ paths:
       parameters:
         - {$ref: '#/components/parameters/rev'}
         - {$ref: '#/components/parameters/paths'}
+        - {$ref: '#/components/parameters/glob'}
       responses:
         '200':
           description: Success.
@@ -87,8 +88,11 @@ paths:
           schema: {type: string}
         - name: recursive
           in: query
-          description: List every file beneath the path, and no directories.
+          description: List every file beneath the path, and no directories. Implied by glob, exclude and pathspec.
           schema: {type: boolean}
+        - {$ref: '#/components/parameters/glob'}
+        - {$ref: '#/components/parameters/exclude'}
+        - {$ref: '#/components/parameters/pathspec'}
         - {$ref: '#/components/parameters/limit'}
         - {$ref: '#/components/parameters/cursor'}
       responses:
@@ -192,12 +196,13 @@ paths:
       parameters:
         - {$ref: '#/components/parameters/rev'}
         - {$ref: '#/components/parameters/paths'}
-        - name: exclude
+        - {$ref: '#/components/parameters/glob'}
+        - {$ref: '#/components/parameters/exclude'}
+        - {$ref: '#/components/parameters/pathspec'}
+        - name: first_match
           in: query
-          description: Files or directories to skip.
-          schema:
-            type: array
-            items: {type: string}
+          description: Only the first matching line of each file.
+          schema: {type: boolean}
         - name: pattern
           in: query
           required: true
@@ -721,6 +726,27 @@ components:
       name: path
       in: query
       description: Files or directories; by default the whole repository.
+      schema:
+        type: array
+        items: {type: string}
+    glob:
+      name: glob
+      in: query
+      description: Git's :(glob) pathspecs, from the root. A listing or search keeps only their files; an archive adds them.
+      schema:
+        type: array
+        items: {type: string}
+    exclude:
+      name: exclude
+      in: query
+      description: Files or directories to skip.
+      schema:
+        type: array
+        items: {type: string}
+    pathspec:
+      name: pathspec
+      in: query
+      description: Git's pathspecs, which add to the paths or exclude files.
       schema:
         type: array
         items: {type: string}

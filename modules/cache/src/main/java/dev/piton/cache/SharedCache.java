@@ -187,6 +187,16 @@ public final class SharedCache extends CacheRepository {
     return draft;
   }
 
+  /** Returns the last tip that the warmer has loaded, or null. */
+  public @Nullable Tip findWarmTip() {
+    return warmer.findCompletedTip();
+  }
+
+  /** Returns the objects, for scans whose content reaches no client. */
+  public ObjectCache getObjects() {
+    return objects;
+  }
+
   @Override
   public FeedSource getFeedSource() {
     return servedFeed;

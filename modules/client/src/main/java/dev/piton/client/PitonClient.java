@@ -10,7 +10,9 @@ import dev.piton.api.query.AuthorRights;
 import dev.piton.api.query.BlameResult;
 import dev.piton.api.query.DiffPage;
 import dev.piton.api.query.DraftPathsPage;
+import dev.piton.api.query.FileSelection;
 import dev.piton.api.query.GrepPage;
+import dev.piton.api.query.GrepQuery;
 import dev.piton.api.query.ListPage;
 import dev.piton.api.query.LogOptions;
 import dev.piton.api.query.LogPage;
@@ -163,16 +165,20 @@ public final class PitonClient extends HttpRepository implements Queries, Rewrit
   }
 
   @Override
-  public GrepPage grepFiles(
-      Revision revision,
-      List<RepositoryPath> paths,
-      List<RepositoryPath> excludedPaths,
-      String pattern,
-      PageRequest page) {
+  public ListPage findFiles(Revision revision, FileSelection files, PageRequest page) {
+    // A selection of everything must still be a search, and not the listing of a directory.
+    RequestTarget target = createSearchTarget("/v1/list", revision, files);
     return getJson(
-        createTarget("/v1/grep", revision, paths)
-            .addPaths("exclude", excludedPaths)
-            .addParameter("pattern", pattern)
+        target.addParameter("glob", files.globs().isEmpty() ? "**" : null).addPage(page).toString(),
+        ListPage.class);
+  }
+
+  @Override
+  public GrepPage grepFiles(Revision revision, GrepQuery query, PageRequest page) {
+    return getJson(
+        createSearchTarget("/v1/grep", revision, query.files())
+            .addParameter("pattern", query.pattern())
+            .addFlag("first_match", query.isFirstMatchOnly())
             .addPage(page)
             .toString(),
         GrepPage.class);
@@ -297,6 +303,15 @@ public final class PitonClient extends HttpRepository implements Queries, Rewrit
   private static RequestTarget createTarget(
       String endpoint, Revision revision, List<RepositoryPath> paths) {
     return new RequestTarget(endpoint).addParameter("rev", revision).addPaths(paths);
+  }
+
+  private static RequestTarget createSearchTarget(
+      String endpoint, Revision revision, FileSelection files) {
+    RequestTarget target =
+        createTarget(endpoint, revision, files.paths()).addPaths("exclude", files.excludedPaths());
+    files.pathspecs().forEach(pathspec -> target.addParameter("pathspec", pathspec));
+    files.globs().forEach(glob -> target.addParameter("glob", glob));
+    return target;
   }
 
   private static RequestTarget createDiffTarget(

@@ -18,6 +18,10 @@ public final class Limits {
   public static final int MAX_STACK_DRAFT_COUNT = 500;
 
   public static final int MAX_FETCH_PATH_COUNT = MAX_CHANGE_FILE_COUNT;
+
+  /** The files that globs may add to a checkout or an archive. */
+  public static final int MAX_GLOB_FILE_COUNT = 400_000;
+
   public static final int MAX_BLAME_BYTES = 16 << 20;
 
   /** The uncompressed size of any single object, and therefore the chunk size of large blobs. */

@@ -8,16 +8,20 @@ import dev.piton.api.Revision;
 import dev.piton.api.query.BlameResult;
 import dev.piton.api.query.DiffPage;
 import dev.piton.api.query.DraftPathsPage;
+import dev.piton.api.query.FileSelection;
 import dev.piton.api.query.GrepPage;
+import dev.piton.api.query.GrepQuery;
 import dev.piton.api.query.ListPage;
 import dev.piton.api.query.LogOptions;
 import dev.piton.api.query.LogPage;
 import dev.piton.api.query.PageRequest;
 import dev.piton.api.query.Queries;
+import dev.piton.api.query.Searches;
 import dev.piton.api.query.ShowPage;
 import dev.piton.api.query.WatchListener;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.RepositoryPath;
+import dev.piton.query.narrow.SearchAccelerator;
 import dev.piton.query.read.Proposers;
 import dev.piton.query.read.Snapshot;
 import dev.piton.query.watch.WatchService;
@@ -32,6 +36,7 @@ import java.util.List;
 public final class RepositoryQueries implements Queries {
   private final Repository repository;
   private final Proposers proposers;
+  private final Searches searches;
   private final TreeQueries trees;
   private final ChangesetQueries changesets;
   private final LogQueries logs;
@@ -41,6 +46,11 @@ public final class RepositoryQueries implements Queries {
 
   /** Cursors are valid within {@code epoch} only. */
   public RepositoryQueries(Repository repository, String epoch) {
+    this(repository, epoch, new TreeSearches(repository, epoch, SearchAccelerator.NONE));
+  }
+
+  public RepositoryQueries(Repository repository, String epoch, Searches searches) {
+    this.searches = searches;
     this.repository = repository;
     proposers = new Proposers(repository);
     trees = new TreeQueries(repository, epoch);
@@ -104,13 +114,13 @@ public final class RepositoryQueries implements Queries {
   }
 
   @Override
-  public GrepPage grepFiles(
-      Revision revision,
-      List<RepositoryPath> paths,
-      List<RepositoryPath> excludedPaths,
-      String pattern,
-      PageRequest page) {
-    return trees.grepFiles(revision, selectPaths(paths), excludedPaths, pattern, page);
+  public ListPage findFiles(Revision revision, FileSelection files, PageRequest page) {
+    return searches.findFiles(revision, files, page);
+  }
+
+  @Override
+  public GrepPage grepFiles(Revision revision, GrepQuery query, PageRequest page) {
+    return searches.grepFiles(revision, query, page);
   }
 
   @Override

@@ -7,15 +7,12 @@ import dev.piton.api.PrefetchedTrees;
 import dev.piton.api.Repository;
 import dev.piton.api.Revision;
 import dev.piton.api.query.DiffPage;
-import dev.piton.api.query.GrepPage;
 import dev.piton.api.query.ListPage;
 import dev.piton.api.query.PageRequest;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeDiff.Difference;
 import dev.piton.query.CursorCodec.Cursor;
-import dev.piton.query.grep.GrepScan;
-import dev.piton.query.grep.LinePattern;
 import dev.piton.query.patch.DiffRenames;
 import dev.piton.query.patch.FilePair;
 import dev.piton.query.patch.PatchWriter;
@@ -26,14 +23,13 @@ import java.io.OutputStream;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The paged queries that read trees: list, diff and grep. Thread-safe. */
+/** The paged queries that read trees: list and diff. Thread-safe. */
 final class TreeQueries {
   private record DiffPosition(ChangesetId from, RepositoryPath after) {}
 
   private final Repository repository;
   private final CursorCodec<RepositoryPath> listCursors;
   private final CursorCodec<DiffPosition> diffCursors;
-  private final CursorCodec<GrepScan.Position> grepCursors;
 
   TreeQueries(Repository repository, String epoch) {
     this.repository = repository;
@@ -45,8 +41,6 @@ final class TreeQueries {
             (position, encoder) ->
                 encoder.writeDigest(position.from.digest()).writePath(position.after),
             decoder -> new DiffPosition(decoder.readChangesetId(), decoder.readPath()));
-    grepCursors =
-        new CursorCodec<>("grep", epoch, GrepScan.Position::writeTo, GrepScan.Position::readFrom);
   }
 
   ListPage listFiles(
@@ -135,28 +129,16 @@ final class TreeQueries {
         : DiffRenames.NONE;
   }
 
-  GrepPage grepFiles(
-      Revision revision,
-      List<RepositoryPath> paths,
-      List<RepositoryPath> excludedPaths,
-      String pattern,
-      PageRequest page) {
-    LinePattern linePattern = new LinePattern(pattern);
-    Cursor<GrepScan.Position> cursor = grepCursors.decodeCursor(page);
-    Snapshot snapshot = resolveSnapshot(revision, cursor, paths);
-    GrepScan scan =
-        new GrepScan(
-            repository,
-            linePattern,
-            cursor == null ? GrepScan.Position.START : cursor.position(),
-            page.limit());
-    GrepScan.Position end = scan.scanFiles(snapshot.root(), paths, excludedPaths);
-    String next = end == null ? null : grepCursors.encodeCursor(snapshot.changeset(), end);
-    return new GrepPage(snapshot.changeset(), snapshot.sequence(), scan.getMatches(), next);
-  }
-
   private Snapshot resolveSnapshot(
       Revision revision, @Nullable Cursor<?> cursor, List<RepositoryPath> paths) {
+    return resolveSnapshot(repository, revision, cursor, paths);
+  }
+
+  static Snapshot resolveSnapshot(
+      Repository repository,
+      Revision revision,
+      @Nullable Cursor<?> cursor,
+      List<RepositoryPath> paths) {
     return cursor != null
         ? Snapshot.readSnapshot(repository, cursor.changeset())
         : Snapshot.resolveRevision(

@@ -134,9 +134,10 @@ final class ApiServer implements AutoCloseable {
 
   private List<Route> createRoutes() {
     Repository repository = backend.getRepository();
-    Queries queries = new RepositoryQueries(repository, config.epoch());
+    Queries queries =
+        new RepositoryQueries(repository, config.epoch(), backend.createSearches(config.epoch()));
     return Stream.of(
-            new ReadEndpoints(repository).getRoutes(),
+            new ReadEndpoints(repository, queries).getRoutes(),
             new QueryEndpoints(repository, queries).getRoutes(),
             new WatchEndpoint(repository, queries, backend.getHistory()).getRoutes(),
             new WriteEndpoints(repository).getRoutes(),

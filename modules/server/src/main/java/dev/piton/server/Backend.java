@@ -3,7 +3,10 @@ package dev.piton.server;
 import dev.piton.api.FeedSource;
 import dev.piton.api.HistoryId;
 import dev.piton.api.Repository;
+import dev.piton.api.query.Searches;
 import dev.piton.config.NodeConfig;
+import dev.piton.query.TreeSearches;
+import dev.piton.query.narrow.SearchAccelerator;
 import dev.piton.security.TimeBounds;
 import dev.piton.server.access.JoinedHosts;
 import dev.piton.server.endpoint.NodeStatus;
@@ -18,6 +21,10 @@ import java.util.Optional;
 /** What differs between a store and a cache. Thread-safe. */
 interface Backend extends AutoCloseable {
   Repository getRepository();
+
+  default Searches createSearches(String epoch) {
+    return new TreeSearches(getRepository(), epoch, SearchAccelerator.NONE);
+  }
 
   default FeedSource getFeedSource() {
     return FeedSource.NONE;

@@ -4,6 +4,7 @@ import dev.piton.api.Deadline;
 import dev.piton.api.FeedSource;
 import dev.piton.api.Repository;
 import dev.piton.api.RequestContext;
+import dev.piton.api.query.Searches;
 import dev.piton.cache.CacheOptions;
 import dev.piton.cache.CacheRepository;
 import dev.piton.cache.CacheStatus;
@@ -48,6 +49,7 @@ final class CacheBackend implements Backend {
   private final NodeConfig config;
   private final PitonClient upstream;
   private final CacheRepository cache;
+  private final CacheSearches searches;
   private final BooleanSupplier isNodeReady;
   private final PolicyFollower policyFollower;
   private final TokenExchange tokenExchange;
@@ -58,6 +60,7 @@ final class CacheBackend implements Backend {
       NodeConfig config,
       PitonClient upstream,
       CacheRepository cache,
+      CacheOptions options,
       ClusterClock clock,
       CacheHistory history,
       BooleanSupplier isNodeReady) {
@@ -66,6 +69,7 @@ final class CacheBackend implements Backend {
     this.config = config;
     this.upstream = upstream;
     this.cache = cache;
+    searches = new CacheSearches(config, cache, upstream, options);
     this.isNodeReady = isNodeReady;
     PolicyRecord.attachRecord(config, history, cache.getPolicies());
     tokenExchange =
@@ -113,7 +117,7 @@ final class CacheBackend implements Backend {
           case REGION -> SharedCache.openRegion(upstream, upstream, options);
           default -> HostCache.open(upstream, options);
         };
-    return new CacheBackend(config, upstream, cache, clock, history, isNodeReady);
+    return new CacheBackend(config, upstream, cache, options, clock, history, isNodeReady);
   }
 
   /**
@@ -154,6 +158,11 @@ final class CacheBackend implements Backend {
   @Override
   public Repository getRepository() {
     return cache;
+  }
+
+  @Override
+  public Searches createSearches(String epoch) {
+    return searches.getSearches();
   }
 
   @Override
@@ -223,6 +232,7 @@ final class CacheBackend implements Backend {
 
   @Override
   public void addMetrics(Meters meters) {
+    searches.addMetrics(meters);
     String description = "Object lookups, by where the object was found";
     meters.addCounter(
         "cache.lookups",
@@ -267,6 +277,7 @@ final class CacheBackend implements Backend {
   @Override
   public void close() {
     policyFollower.close();
+    searches.close();
     cache.close();
     upstream.close();
   }

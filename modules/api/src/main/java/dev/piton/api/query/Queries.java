@@ -13,7 +13,7 @@ import java.util.List;
  * thread-safe. An empty list of paths selects the whole repository, and a selected path that does
  * not exist selects nothing.
  */
-public interface Queries {
+public interface Queries extends Searches {
   /**
    * Lists a directory's entries, or with {@code isRecursive} every file beneath it. A file lists as
    * itself, and an absent path is NOT_FOUND.
@@ -73,12 +73,15 @@ public interface Queries {
   }
 
   /** As above, without the files at or below {@code excludedPaths}. */
-  GrepPage grepFiles(
+  default GrepPage grepFiles(
       Revision revision,
       List<RepositoryPath> paths,
       List<RepositoryPath> excludedPaths,
       String pattern,
-      PageRequest page);
+      PageRequest page) {
+    FileSelection files = new FileSelection(paths, excludedPaths, List.of(), List.of());
+    return grepFiles(revision, new GrepQuery(files, pattern, false), page);
+  }
 
   /**
    * Passes each changeset after {@code after} that touches {@code paths} to {@code listener}, in

@@ -39,7 +39,7 @@ public final class TipWarmer implements Runnable {
   /** Null if the next load must check the whole tip. */
   private @Nullable TreeId completedRoot;
 
-  private @Nullable Tip completedTip;
+  private volatile @Nullable Tip completedTip;
   private long nextCheckTurnoverBytes;
 
   public TipWarmer(Fetcher fetcher, Preloader preloader, ObjectCache objects) {
@@ -54,6 +54,10 @@ public final class TipWarmer implements Runnable {
    */
   public void requestTip(Tip tip) {
     requestedTip = tip;
+  }
+
+  public @Nullable Tip findCompletedTip() {
+    return completedTip;
   }
 
   public boolean hasWarmedTip() {

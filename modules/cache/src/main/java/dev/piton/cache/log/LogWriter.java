@@ -43,6 +43,8 @@ final class LogWriter implements AutoCloseable {
   final AtomicBoolean hasLostEntries = new AtomicBoolean();
 
   private final SegmentTable table;
+  volatile long reservedBytes;
+
   private final long capacityBytes;
   private final long maxEntryCount;
   private final Evictor evictor;
@@ -217,7 +219,8 @@ final class LogWriter implements AutoCloseable {
 
   private void evictSegments() {
     deleteDroppedSegments();
-    while (table.getSizeBytes() > capacityBytes || table.getEntryCount() > maxEntryCount) {
+    while (table.getSizeBytes() + reservedBytes > capacityBytes
+        || table.getEntryCount() > maxEntryCount) {
       Segment oldest = table.findOldest();
       if (oldest == null) {
         return;

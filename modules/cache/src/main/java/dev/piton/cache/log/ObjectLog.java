@@ -7,6 +7,8 @@ import dev.piton.model.StoredObject;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
@@ -175,6 +177,18 @@ public final class ObjectLog implements AutoCloseable {
   /** Returns how far eviction has advanced. It reaches each range once in the log's capacity. */
   public long getTurnoverBytes() {
     return table.turnoverBytes.get();
+  }
+
+  /** As {@link BulkRead}, with null for a miss. It may hang, and must not be interrupted. */
+  public List<byte @Nullable []> peekFrames(List<LogKey> keys) {
+    return isReadable()
+        ? new BulkRead(table, writer, keys).readFrames()
+        : Collections.nCopies(keys.size(), null);
+  }
+
+  /** Leaves {@code sizeBytes} of the capacity to other files, instead of the last reservation. */
+  public void reserveBytes(long sizeBytes) {
+    writer.reservedBytes = sizeBytes;
   }
 
   public long getSizeBytes() {

@@ -109,6 +109,10 @@ final class Segment {
     }
   }
 
+  boolean isWritten(int endOffset) {
+    return endOffset <= writtenBytes;
+  }
+
   boolean gainsFromReadAhead() {
     return gainsFromReadAhead;
   }

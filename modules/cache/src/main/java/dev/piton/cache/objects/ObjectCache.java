@@ -19,6 +19,8 @@ import dev.piton.model.ObjectId;
 import dev.piton.model.StoredObject;
 import dev.piton.model.TreeId;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
@@ -291,6 +293,29 @@ public final class ObjectCache implements AutoCloseable {
     return manifest != null && manifest.blob().equals(id)
         ? new BlobRef(id, manifest.sizeBytes(), manifestId)
         : null;
+  }
+
+  /** As {@link ObjectLog#peekFrames}. It counts as neither a hit nor a use, and admits nothing. */
+  public List<@Nullable StoredObject> peekObjects(List<? extends ObjectId> ids) {
+    List<byte @Nullable []> frames =
+        log == null ? null : log.peekFrames(ids.stream().map(LogKey::ofObject).toList());
+    List<@Nullable StoredObject> found = new ArrayList<>();
+    for (ObjectId id : ids) {
+      byte[] frame = frames == null ? null : frames.get(found.size());
+      CachedObject cached = frame == null ? peekObject(id) : null;
+      found.add(
+          frame != null
+              ? new StoredObject(id, ObjectFrames.copyPayload(frame, 0))
+              : cached == null ? null : cached.object());
+    }
+    return found;
+  }
+
+  /** As {@link ObjectLog#reserveBytes}. */
+  public void reserveDiskBytes(long sizeBytes) {
+    if (log != null) {
+      log.reserveBytes(sizeBytes);
+    }
   }
 
   public boolean hasHealthyDisk() {

@@ -2,9 +2,13 @@ package dev.piton.cli.read;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.api.FileContent;
+import dev.piton.api.Repository;
 import dev.piton.api.Revision;
+import dev.piton.api.query.FileSelection;
 import dev.piton.api.query.GrepPage;
-import dev.piton.api.query.Queries;
+import dev.piton.api.query.GrepQuery;
+import dev.piton.api.query.PageRequest;
 import dev.piton.cli.framework.CommandException;
 import dev.piton.cli.framework.ExitCode;
 import dev.piton.cli.framework.Invocation;
@@ -14,14 +18,18 @@ import dev.piton.cli.framework.PagedListing;
 import dev.piton.cli.framework.PathArguments;
 import dev.piton.cli.framework.RevisionOption;
 import dev.piton.cli.framework.Subcommand;
-import dev.piton.cli.framework.TerminalText;
+import dev.piton.model.ChangesetId;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
+import dev.piton.query.glob.Pathspec;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -30,23 +38,15 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "grep",
-    description = "Search text files on the server, and print PATH:LINE:TEXT.",
+    description = "Search text files, and print PATH:LINE:TEXT.",
     footer = "%nFinding no match is not an error. Put -- before a pattern that starts with -.")
 public final class GrepCommand implements Subcommand {
-  private static final Pattern EXCLUSION = Pattern.compile(":(?:[!^]|\\(exclude\\))");
-
   @Parameters(
-      index = "0",
-      paramLabel = "PATTERN",
-      description = "A regular expression in RE2 syntax.")
-  String pattern;
-
-  @Parameters(
-      index = "1..*",
-      paramLabel = "PATH",
+      paramLabel = "PATTERN [PATH...]",
+      hideParamSyntax = true,
       description =
-          "Files or directories, from the repository root. Default: all. As in Git, ':!PATH' excludes one.")
-  List<String> pathspecs = new ArrayList<>();
+          "A regular expression in RE2 syntax; then files or directories from the repository root (default: all), or Git's pathspecs, such as '*.java' and ':!tests'.")
+  List<String> parameters = new ArrayList<>();
 
   @Option(
       names = "--exclude",
@@ -55,64 +55,128 @@ public final class GrepCommand implements Subcommand {
   List<RepositoryPath> excludeOptions = new ArrayList<>();
 
   @Option(
-      names = {"-i", "--ignore-case"},
-      description = "Match either letter case.")
-  boolean ignoresCase;
+      names = "--glob",
+      paramLabel = "GLOB",
+      description = "Search only the files that match, such as '**/*.java'. Repeatable.")
+  List<String> globs = new ArrayList<>();
 
+  @Mixin GrepOptions options;
   @Mixin RevisionOption revision;
   @Mixin JsonOption json;
 
   @Override
   public void run(Invocation invocation) {
-    Queries queries = invocation.getQueries();
-    Output output = invocation.getStdout();
-    String expression = ignoresCase ? "(?i)" + pattern : pattern;
-    List<RepositoryPath> paths = new ArrayList<>();
-    List<RepositoryPath> excludedPaths = new ArrayList<>(excludeOptions);
-    for (String pathspec : pathspecs) {
-      Matcher exclusion = EXCLUSION.matcher(pathspec);
-      if (exclusion.lookingAt()) {
-        excludedPaths.add(parsePath(pathspec.substring(exclusion.end())));
-      } else {
-        paths.add(parsePath(pathspec));
+    List<String> arguments = new ArrayList<>(parameters);
+    if (options.patterns.isEmpty() && arguments.isEmpty()) {
+      throw new CommandException(ExitCode.USAGE, "Missing required parameter: 'PATTERN'");
+    }
+    List<String> patterns =
+        options.patterns.isEmpty() ? List.of(arguments.removeFirst()) : options.patterns;
+    if (options.getBeforeCount() < 0 || options.getAfterCount() < 0) {
+      throw new CommandException(ExitCode.USAGE, "the N of -A, -B and -C is less than 0");
+    }
+    if (json.isEnabled() && (options.hasContext() || options.printsCounts || options.isQuiet)) {
+      throw new CommandException(
+          ExitCode.USAGE,
+          "--json prints the matches; it does not combine with -A, -B, -C, -c or -q");
+    }
+    GrepQuery query =
+        new GrepQuery(
+            parseSelection(arguments), options.buildPattern(patterns), options.printsPaths);
+    if (!searchRevision(invocation, query, invocation.pinRevision(revision.getRevision()))) {
+      options.rejectBasicSyntax(patterns);
+      ListCommand.warnOfRootGlobs(invocation, globs);
+      if (options.isQuiet) {
+        throw new CommandException(ExitCode.ERROR, "no match");
       }
     }
+  }
+
+  private FileSelection parseSelection(List<String> arguments) {
+    List<RepositoryPath> paths = new ArrayList<>();
+    List<RepositoryPath> excludedPaths = new ArrayList<>(excludeOptions);
+    List<String> pathspecs = new ArrayList<>();
+    try {
+      for (String argument : arguments) {
+        if (argument.isEmpty()) {
+          throw new CommandException(ExitCode.USAGE, PathArguments.EMPTY_PATH_MESSAGE);
+        }
+        Pathspec pathspec = Pathspec.parsePathspec(argument);
+        RepositoryPath path = pathspec.findLiteralPath();
+        if (path == null) {
+          pathspecs.add(argument);
+        } else {
+          (pathspec.isExclusion() ? excludedPaths : paths).add(path);
+        }
+      }
+      globs.forEach(Pathspec::parseGlob);
+    } catch (PitonException e) {
+      throw new CommandException(ExitCode.USAGE, String.valueOf(e.getMessage()), e);
+    }
+    return new FileSelection(paths, excludedPaths, pathspecs, globs);
+  }
+
+  /** Returns whether any line matches. */
+  private boolean searchRevision(Invocation invocation, GrepQuery query, Revision pinned) {
+    AtomicBoolean hasMatch = new AtomicBoolean();
     AbsentPaths absentPaths =
-        new AbsentPaths(invocation, Stream.concat(paths.stream(), excludedPaths.stream()).toList());
-    Revision pinned = invocation.pinRevision(revision.getRevision());
+        new AbsentPaths(
+            invocation,
+            Stream.concat(query.files().paths().stream(), query.files().excludedPaths().stream())
+                .toList());
     absentPaths.rejectPatternsAt(pinned, "at this revision");
-    AtomicReference<Revision> searched = new AtomicReference<>();
+    AtomicReference<ChangesetId> searched = new AtomicReference<>();
+    printResult(
+        invocation,
+        request -> {
+          GrepPage page = invocation.getQueries().grepFiles(pinned, query, request);
+          searched.set(page.changeset());
+          page.matches().forEach(match -> absentPaths.removeFile(match.path()));
+          hasMatch.compareAndSet(false, !page.matches().isEmpty());
+          return page;
+        },
+        (path, output) ->
+            copyFile(invocation.getRepository(), requireNonNull(searched.get()), path, output));
+    absentPaths
+        .removePresentAt(new Revision.Id(requireNonNull(searched.get())))
+        .printWarnings("at this revision");
+    return hasMatch.get();
+  }
+
+  private static void copyFile(
+      Repository repository, ChangesetId changeset, RepositoryPath path, OutputStream output) {
+    FileContent.visitFile(
+        repository,
+        changeset,
+        path,
+        _ -> {},
+        chunk -> {
+          try {
+            output.write(chunk);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
+  }
+
+  private void printResult(
+      Invocation invocation,
+      Function<PageRequest, GrepPage> search,
+      MatchPrinter.ContentSource content) {
+    Output output = invocation.getStdout();
     PagedListing<GrepPage, GrepPage.Match> listing =
-        PagedListing.of(
-            request -> {
-              GrepPage page = queries.grepFiles(pinned, paths, excludedPaths, expression, request);
-              searched.set(new Revision.Id(page.changeset()));
-              page.matches().forEach(match -> absentPaths.removeFile(match.path()));
-              return page;
-            },
+        new PagedListing<>(
+            search,
             "matches",
-            GrepPage::matches);
+            GrepPage::matches,
+            PageRequest.MAX_LIMIT,
+            options.isQuiet ? 1 : Long.MAX_VALUE);
     if (json.isEnabled()) {
       listing.printJson(output);
     } else {
-      listing.printText(
-          output,
-          match ->
-              TerminalText.quotePath(match.path())
-                  + ":"
-                  + match.line()
-                  + ":"
-                  + output.escapeFileLine(match.text())
-                  + (match.truncated() ? " [truncated]" : ""));
-    }
-    absentPaths.removePresentAt(requireNonNull(searched.get())).printWarnings("at this revision");
-  }
-
-  private static RepositoryPath parsePath(String text) {
-    try {
-      return PathArguments.parsePath(text);
-    } catch (PitonException e) {
-      throw new CommandException(ExitCode.USAGE, String.valueOf(e.getMessage()), e);
+      MatchPrinter printer = new MatchPrinter(output, options, content);
+      listing.visitItems(output, _ -> {}, options.isQuiet ? _ -> {} : printer::printMatch);
+      printer.finishFile();
     }
   }
 }

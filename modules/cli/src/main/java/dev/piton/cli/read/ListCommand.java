@@ -1,6 +1,7 @@
 package dev.piton.cli.read;
 
 import dev.piton.api.Revision;
+import dev.piton.api.query.FileSelection;
 import dev.piton.api.query.ListPage;
 import dev.piton.api.query.Queries;
 import dev.piton.cli.framework.Invocation;
@@ -10,8 +11,12 @@ import dev.piton.cli.framework.RevisionOption;
 import dev.piton.cli.framework.Subcommand;
 import dev.piton.cli.framework.TerminalText;
 import dev.piton.model.FileMode;
+import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.atomic.AtomicBoolean;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -35,6 +40,12 @@ public final class ListCommand implements Subcommand {
       description = "Also print each mode, id and size in bytes.")
   boolean isLong;
 
+  @Option(
+      names = "--glob",
+      paramLabel = "GLOB",
+      description = "List the files at any depth that match, such as '**/BUILD'. Repeatable.")
+  List<String> globs = new ArrayList<>();
+
   @Mixin RevisionOption revision;
   @Mixin JsonOption json;
 
@@ -42,15 +53,41 @@ public final class ListCommand implements Subcommand {
   public void run(Invocation invocation) {
     Queries queries = invocation.getQueries();
     Revision pinned = invocation.pinRevision(revision.getRevision());
+    AtomicBoolean hasEntry = new AtomicBoolean();
+    FileSelection files = new FileSelection(List.of(path), List.of(), List.of(), globs);
     PagedListing<ListPage, ListPage.Entry> listing =
         PagedListing.of(
-            page -> queries.listFiles(pinned, path, isRecursive, page),
+            request -> {
+              ListPage page =
+                  globs.isEmpty()
+                      ? queries.listFiles(pinned, path, isRecursive, request)
+                      : queries.findFiles(pinned, files, request);
+              hasEntry.compareAndSet(false, !page.entries().isEmpty());
+              return page;
+            },
             "entries",
             ListPage::entries);
     if (json.isEnabled()) {
       listing.printJson(invocation.getStdout());
     } else {
       listing.printText(invocation.getStdout(), this::formatEntry);
+    }
+    if (!hasEntry.get() && !globs.isEmpty()) {
+      new AbsentPaths(invocation, List.of(path))
+          .removePresentAt(pinned)
+          .printWarnings("at this revision");
+      warnOfRootGlobs(invocation, globs);
+    }
+  }
+
+  /** Follows an empty result. Other tools match a glob without a slash at any depth. */
+  static void warnOfRootGlobs(Invocation invocation, List<String> globs) {
+    for (String glob : globs) {
+      if (!glob.contains("/") && !glob.equals("**")) {
+        invocation.printWarning(
+            "glob=%s matches only in the repository's root; **/%s matches at any depth"
+                .formatted(PitonException.quoteValue(glob), glob));
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.piton.cli.workspace;
 
+import dev.piton.api.Revision;
 import dev.piton.cli.framework.HostedJob;
 import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.JobArguments;
@@ -43,6 +44,13 @@ public final class CheckoutCommand implements JobCommand {
   private List<RepositoryPath> paths = new ArrayList<>();
 
   @Option(
+      names = "--glob",
+      paramLabel = "GLOB",
+      description =
+          "Also the files that match, such as '**/BUILD'. Then no PATH means none. Repeatable.")
+  private List<String> globs = new ArrayList<>();
+
+  @Option(
       names = "--clean",
       description = "Discard the workspace's local edits, untracked files and unlanded drafts.")
   private boolean isClean;
@@ -78,11 +86,21 @@ public final class CheckoutCommand implements JobCommand {
 
   @Override
   public void run(Invocation invocation) throws IOException {
+    Revision selected = invocation.getCheckoutRevision(revision.getRevision());
+    List<RepositoryPath> selectedPaths = paths;
+    if (!globs.isEmpty()) {
+      ChangesetId changeset = selected.resolveId(invocation.getRepository());
+      selected = new Revision.Id(changeset);
+      selectedPaths =
+          invocation
+              .getQueries()
+              .expandGlobs(changeset, paths, globs, invocation.getStdout()::reportProgress);
+    }
     CheckoutRequest request =
         new CheckoutRequest(
             directory,
-            paths,
-            invocation.getCheckoutRevision(revision.getRevision()),
+            selectedPaths,
+            selected,
             isClean,
             keepsIgnored,
             isInPlace,

@@ -12,6 +12,12 @@ import org.jspecify.annotations.Nullable;
  * char. A match takes at most the pattern's length times the path's. Immutable.
  */
 public final class GitPattern {
+  /** In an outline, any text without a slash. */
+  static final char NAME_GAP = 0x100;
+
+  /** In an outline, any text. */
+  static final char PATH_GAP = 0x101;
+
   private static final String SPECIAL_CHARACTERS = "*?[\\";
 
   /** Pairs of a first and a last byte. Git's classes do not depend on the locale. */
@@ -32,7 +38,8 @@ public final class GitPattern {
 
   private sealed interface Token {}
 
-  private record OneByte(IntPredicate values) implements Token {}
+  /** {@code outline} is the only value, or else {@link #NAME_GAP} or {@link #PATH_GAP}. */
+  private record OneByte(IntPredicate values, char outline) implements Token {}
 
   private enum Wildcard implements Token {
     WITHIN_NAME,
@@ -51,6 +58,11 @@ public final class GitPattern {
 
   /** {@code text} has no leading "!". A malformed pattern matches nothing. */
   public GitPattern(String text) {
+    this(text, false);
+  }
+
+  /** With {@code crossesSlashes}, each wildcard also matches a slash, as in a plain pathspec. */
+  GitPattern(String text, boolean crossesSlashes) {
     requiresDirectory = text.endsWith("/");
     String glob = requiresDirectory ? text.substring(0, text.length() - 1) : text;
     matchesNameOnly = glob.indexOf('/') < 0;
@@ -67,7 +79,24 @@ public final class GitPattern {
     prefix = glob.substring(0, prefixLength);
     suffix = glob.substring(suffixStart);
     // Git removes the prefix first, so asterisks directly after it count as leading ones.
-    tokens = new Parser(glob.substring(prefixLength)).parseTokens();
+    tokens = new Parser(glob.substring(prefixLength), crossesSlashes).parseTokens();
+  }
+
+  /** Returns the literal bytes that every match has, with a gap for each wildcard. */
+  String getOutline() {
+    StringBuilder outline = new StringBuilder(prefix);
+    for (Token token : tokens) {
+      boolean startsName = outline.isEmpty() || outline.charAt(outline.length() - 1) == '/';
+      outline.append(
+          switch (token) {
+            case OneByte oneByte -> oneByte.outline();
+            case Wildcard.WITHIN_NAME -> NAME_GAP;
+            case Wildcard.ANY_TEXT -> PATH_GAP;
+            // It may match nothing, and the slash after it is then the one before it.
+            case Wildcard.DIRECTORIES -> startsName ? PATH_GAP + "/" : PATH_GAP;
+          });
+    }
+    return outline.toString();
   }
 
   /** {@code path} is relative to the directory of the file that holds the pattern. */
@@ -93,7 +122,7 @@ public final class GitPattern {
     for (int offset = offsets.nextSetBit(0); offset < path.length(); offset++) {
       char value = path.charAt(offset);
       if (switch (token) {
-        case OneByte(IntPredicate values) -> offsets.get(offset) && values.test(value);
+        case OneByte(IntPredicate values, _) -> offsets.get(offset) && values.test(value);
         case Wildcard.WITHIN_NAME -> ends.get(offset) && value != '/';
         case Wildcard.ANY_TEXT -> true;
         case Wildcard.DIRECTORIES -> value == '/';
@@ -108,10 +137,12 @@ public final class GitPattern {
     private static final int END = -1;
 
     private final String glob;
+    private final boolean crossesSlashes;
     private int position;
 
-    Parser(String glob) {
+    Parser(String glob, boolean crossesSlashes) {
       this.glob = glob;
+      this.crossesSlashes = crossesSlashes;
     }
 
     List<Token> parseTokens() {
@@ -119,7 +150,7 @@ public final class GitPattern {
       while (position < glob.length()) {
         Token token = parseToken();
         if (token == null) {
-          return List.of(new OneByte(_ -> false));
+          return List.of(createClass(_ -> false));
         }
         tokens.add(token);
       }
@@ -130,12 +161,18 @@ public final class GitPattern {
       if (glob.charAt(position) == '*') {
         return parseWildcard();
       } else if (consumeText("?")) {
-        return new OneByte(value -> value != '/');
+        return createClass(_ -> true);
       } else if (consumeText("[")) {
         return parseBracketExpression();
       }
       int expected = consumeByte();
-      return expected == END ? null : new OneByte(value -> value == expected);
+      return expected == END ? null : new OneByte(value -> value == expected, (char) expected);
+    }
+
+    private Token createClass(IntPredicate values) {
+      return crossesSlashes
+          ? new OneByte(values, PATH_GAP)
+          : new OneByte(value -> value != '/' && values.test(value), NAME_GAP);
     }
 
     private Token parseWildcard() {
@@ -143,7 +180,9 @@ public final class GitPattern {
       while (glob.startsWith("*", position)) {
         position++;
       }
-      if (position - start < 2 || (start > 0 && glob.charAt(start - 1) != '/')) {
+      if (crossesSlashes) {
+        return Wildcard.ANY_TEXT;
+      } else if (position - start < 2 || (start > 0 && glob.charAt(start - 1) != '/')) {
         return Wildcard.WITHIN_NAME;
       } else if (consumeText("/")) {
         return Wildcard.DIRECTORIES;
@@ -179,7 +218,7 @@ public final class GitPattern {
           members.set(first, Math.max(first, last) + 1);
         }
       } while (!consumeText("]"));
-      return new OneByte(value -> value != '/' && members.get(value) != isNegated);
+      return createClass(value -> members.get(value) != isNegated);
     }
 
     /** Consumes a byte, and the backslash that escapes it. */

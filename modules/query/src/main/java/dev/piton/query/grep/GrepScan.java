@@ -2,23 +2,25 @@ package dev.piton.query.grep;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
+import dev.piton.api.Deadline;
 import dev.piton.api.Repository;
 import dev.piton.api.query.GrepPage;
 import dev.piton.model.BlobRef;
 import dev.piton.model.Decoder;
 import dev.piton.model.Encoder;
-import dev.piton.model.FileMode;
 import dev.piton.model.Manifest;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeDiff.Difference;
 import dev.piton.model.TreeId;
 import dev.piton.model.TreeValue;
+import dev.piton.query.glob.FileMatcher;
+import dev.piton.query.narrow.SearchAccelerator;
 import dev.piton.query.read.BlobPrefetcher;
 import dev.piton.query.read.BlobRanges;
 import dev.piton.query.read.Interruptions;
-import dev.piton.query.read.TreeScanner;
 import dev.piton.query.text.Lines;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -32,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * no line is too long. Not thread-safe.
  */
 public final class GrepScan {
-  private static final Duration PAGE_TIME = Duration.ofSeconds(1);
+  public static final Duration PAGE_TIME = Duration.ofSeconds(1);
   private static final Duration TIME_SLICE = Duration.ofMillis(2);
   private static final int MAX_PAGE_TEXT_LENGTH = 4 << 20;
   private static final int MAX_TEXT_LENGTH = 4096;
@@ -43,20 +45,33 @@ public final class GrepScan {
   private static final int STEP_BYTES = 1024;
 
   /** In UTF-8, one byte per char. */
-  private static final String BYTE_ORDER_MARK = "\u00ef\u00bb\u00bf";
+  static final String BYTE_ORDER_MARK = "\u00ef\u00bb\u00bf";
 
   /**
-   * Line {@code line}, which starts at {@code offset} in the first file after {@code after}. Its
-   * first {@code consumedBytes} took the matcher to {@code state}.
+   * Line {@code line}, which starts at {@code offset} in the first file after {@code after}, or if
+   * {@code isInside} in that file itself. Its first {@code consumedBytes} took the matcher to
+   * {@code state}. A position inside a file names it, because nodes skip different files.
    */
   public record Position(
-      RepositoryPath after, long offset, long line, long consumedBytes, BitSet state) {
+      RepositoryPath after,
+      long offset,
+      long line,
+      long consumedBytes,
+      BitSet state,
+      boolean isInside) {
     public static final Position START =
-        new Position(RepositoryPath.ROOT, 0, 1, 0, Automaton.START_STATE);
+        new Position(RepositoryPath.ROOT, 0, 1, 0, Automaton.START_STATE, false);
+
+    boolean isAtFileStart() {
+      return offset + consumedBytes == 0;
+    }
 
     public void writeTo(Encoder encoder) {
       encoder.writePath(after).writeVarint(offset).writeVarint(line);
       encoder.writeVarint(consumedBytes).writeBytes(state.toByteArray());
+      if (isInside) {
+        encoder.writeBoolean(true);
+      }
     }
 
     public static Position readFrom(Decoder decoder) {
@@ -65,7 +80,8 @@ public final class GrepScan {
           decoder.readVarint(),
           decoder.readVarint(),
           decoder.readVarint(),
-          BitSet.valueOf(decoder.readBytes()));
+          BitSet.valueOf(decoder.readBytes()),
+          decoder.hasRemaining() && decoder.readBoolean());
     }
   }
 
@@ -84,8 +100,13 @@ public final class GrepScan {
   private final Repository repository;
   private final Prefilter prefilter;
   private final LineMatcher matcher;
+  private final LinePattern pattern;
+  private final Position start;
   private final int limit;
-  private final long deadlineNanos;
+  private final Duration pageTime;
+  private long deadlineNanos;
+  private Runnable pacer = () -> {};
+  private boolean isFirstMatchOnly;
   private final List<GrepPage.Match> matches = new ArrayList<>();
   private long textLength;
   private long sliceStartNanos = System.nanoTime();
@@ -105,10 +126,12 @@ public final class GrepScan {
   GrepScan(
       Repository repository, LinePattern pattern, Position start, int limit, Duration pageTime) {
     this.repository = repository;
+    this.pattern = pattern;
+    this.start = start;
     this.limit = limit;
+    this.pageTime = pageTime;
     prefilter = pattern.getPrefilter();
     matcher = pattern.getMatcher();
-    deadlineNanos = System.nanoTime() + pageTime.toNanos();
     after = start.after;
     lineOffset = start.offset;
     line = start.line;
@@ -122,26 +145,59 @@ public final class GrepScan {
 
   /** Returns where the next page starts, which is past this one's start, or null at the end. */
   public @Nullable Position scanFiles(
-      TreeId root, List<RepositoryPath> paths, List<RepositoryPath> excludedPaths) {
-    TreeScanner scanner =
-        TreeScanner.listFilesExcept(repository, root, paths, excludedPaths, after);
-    for (List<Difference> files = scanner.readDifferences(TreeScanner.BATCH_COUNT);
-        !files.isEmpty();
-        files = scanner.readDifferences(TreeScanner.BATCH_COUNT)) {
-      BlobPrefetcher blobs =
-          new BlobPrefetcher(repository, files.stream().map(Difference::newValue));
-      for (Difference file : files) {
-        if (pollPageEnd()
-            || (file.newValue() instanceof TreeValue.File value
-                && value.mode() != FileMode.SYMLINK
-                && !scanFile(file.path(), value.blob(), blobs))) {
-          return new Position(after, lineOffset, line, offset - lineOffset, matcher.getState());
+      TreeId root, FileMatcher selection, boolean isFirstMatchOnly, SearchAccelerator accelerator) {
+    this.isFirstMatchOnly = isFirstMatchOnly;
+    pacer = accelerator.createPacer();
+    // A cursor of 0.6.0 continues in the very next file, which only a scan that skips none finds.
+    boolean maySkip = start.isInside || start.isAtFileStart();
+    try (CandidateFiles files =
+        new CandidateFiles(
+            repository,
+            maySkip ? accelerator : SearchAccelerator.NONE,
+            root,
+            selection,
+            pattern,
+            start)) {
+      // A slow index must not leave the page without time for its files.
+      restartPageTime();
+      for (Difference file = files.readNextFile(); file != null; file = files.readNextFile()) {
+        if (pollPageEnd() || !scanCandidate(file, files)) {
+          return new Position(
+              offset > 0 ? file.path() : after,
+              lineOffset,
+              line,
+              offset - lineOffset,
+              matcher.getState(),
+              offset > 0);
         }
         after = file.path();
         startLine(0, 1);
       }
+      return null;
     }
-    return null;
+  }
+
+  private void restartPageTime() {
+    deadlineNanos = System.nanoTime() + pageTime.toNanos();
+  }
+
+  /** Returns whether the scan is past {@code file}. */
+  private boolean scanCandidate(Difference file, CandidateFiles files) {
+    SearchAccelerator.Verdict verdict = files.awaitVerdict(new Deadline(deadlineNanos));
+    if (verdict == SearchAccelerator.Verdict.NO_MATCH) {
+      return true;
+    }
+    if (verdict == SearchAccelerator.Verdict.PENDING) {
+      if (hasAdvanced) {
+        return false;
+      }
+      files.stopScreening();
+      restartPageTime();
+    }
+    int matchCount = matches.size();
+    BlobRef blob = ((TreeValue.File) requireNonNull(file.newValue())).blob();
+    return scanFile(file.path(), blob, files.getPrefetcher())
+        || (isFirstMatchOnly && matches.size() > matchCount);
   }
 
   /** Yields the processor after each time slice, and returns whether the page must end. */
@@ -150,6 +206,7 @@ public final class GrepScan {
     long nowNanos = System.nanoTime();
     if (nowNanos - sliceStartNanos > TIME_SLICE.toNanos()) {
       Interruptions.yieldOrCancel("grep");
+      pacer.run();
       sliceStartNanos = System.nanoTime();
     }
     return textLength >= MAX_PAGE_TEXT_LENGTH || (nowNanos - deadlineNanos > 0 && hasAdvanced);
@@ -213,7 +270,10 @@ public final class GrepScan {
     return true;
   }
 
-  /** Consumes the next part of a line. Returns false if the line matches but the page is full. */
+  /**
+   * Consumes the next part of a line. Returns false if it matches and the page is full, or no more
+   * matches of this file are needed.
+   */
   private boolean scanStep(Window window, int start) {
     byte[] content = window.content;
     int maxEnd = Math.min(content.length, start + STEP_BYTES);
@@ -233,6 +293,8 @@ public final class GrepScan {
       if (matcher.hasMatched() && !addMatch(window)) {
         matcher.setState(previousState);
         return false;
+      } else if (matcher.hasMatched() && isFirstMatchOnly) {
+        return false;
       }
     }
     bytesSincePoll += end - start + 1;
@@ -246,7 +308,7 @@ public final class GrepScan {
   }
 
   /** Returns an index shortly before {@code maxEnd} that splits neither a character nor CRLF. */
-  private static int findStepEnd(byte[] content, int maxEnd) {
+  static int findStepEnd(byte[] content, int maxEnd) {
     for (int end = maxEnd - 1; end >= maxEnd - MAX_CHARACTER_BYTES; end--) {
       if ((content[end] & 0xc0) != 0x80) {
         return end;

@@ -23,8 +23,8 @@ final class LineMatcher {
   private static final int MAX_STATE_COUNT = 1024;
   private static final int MAX_OTHER_TRANSITION_COUNT = 16_384;
 
-  // A state is named by the offset of its row in asciiTransitions. The column of LF, which no line
-  // contains, stands for the end of the line.
+  // A state is named by the offset of its row in asciiTransitions. The column of LF ends the line,
+  // and leads to a match or to the start of the next.
   private static final int UNKNOWN = -1;
   private static final int MATCHED_ROW = 0;
   private static final int START_ROW = ASCII_COUNT;
@@ -36,6 +36,7 @@ final class LineMatcher {
   private final Map<Long, Integer> otherTransitions = new HashMap<>();
   private int[] asciiTransitions = new int[16 * ASCII_COUNT];
   private int row = START_ROW;
+  private long computedTransitionCount;
 
   LineMatcher(Automaton automaton) {
     this.automaton = automaton;
@@ -62,7 +63,45 @@ final class LineMatcher {
     return row == MATCHED_ROW;
   }
 
-  /** Consumes UTF-8 text without LF, which starts and ends between characters. */
+  long getComputedTransitionCount() {
+    return computedTransitionCount;
+  }
+
+  /**
+   * Runs four texts in step, from the line starts {@code offsets}, which hides the latency of each
+   * lookup. Returns how many of the {@code count} bytes of each had only cached transitions and no
+   * match.
+   */
+  int skipInterleaved(byte[] content, int[] offsets, int count) {
+    int[] transitions = asciiTransitions;
+    int offset0 = offsets[0];
+    int offset1 = offsets[1];
+    int offset2 = offsets[2];
+    int offset3 = offsets[3];
+    int row0 = START_ROW;
+    int row1 = START_ROW;
+    int row2 = START_ROW;
+    int row3 = START_ROW;
+    for (int index = 0; index < count; index++) {
+      int byte0 = content[offset0 + index];
+      int byte1 = content[offset1 + index];
+      int byte2 = content[offset2 + index];
+      int byte3 = content[offset3 + index];
+      if ((byte0 | byte1 | byte2 | byte3) < 0) {
+        return index;
+      }
+      row0 = transitions[row0 + byte0];
+      row1 = transitions[row1 + byte1];
+      row2 = transitions[row2 + byte2];
+      row3 = transitions[row3 + byte3];
+      if (((row0 - 1) | (row1 - 1) | (row2 - 1) | (row3 - 1)) < 0) {
+        return index;
+      }
+    }
+    return count;
+  }
+
+  /** Consumes UTF-8 text, which starts and ends between characters. */
   void consumeText(byte[] content, int start, int end) {
     for (int offset = consumeCachedAscii(content, start, end);
         offset < end && !hasMatched();
@@ -125,9 +164,13 @@ final class LineMatcher {
       clearCache();
       row = internState(state);
     }
+    computedTransitionCount++;
+    BitSet nextState =
+        automaton.advanceState(state, codePoint == '\n' ? Automaton.END_OF_LINE : codePoint);
     int nextRow =
-        internState(
-            automaton.advanceState(state, codePoint == '\n' ? Automaton.END_OF_LINE : codePoint));
+        codePoint == '\n' && !nextState.equals(Automaton.MATCHED_STATE)
+            ? START_ROW
+            : internState(nextState);
     if (codePoint < ASCII_COUNT) {
       asciiTransitions[row + codePoint] = nextRow;
     } else {

@@ -5,12 +5,15 @@ import com.google.re2j.PatternSyntaxException;
 import dev.piton.model.Limits;
 import dev.piton.model.PitonException;
 import dev.piton.model.Utf8;
+import dev.piton.query.narrow.TextCondition;
 
 /** An RE2 pattern that is matched against single lines, and its prefilter. Not thread-safe. */
 public final class LinePattern {
   private static final int MAX_PATTERN_BYTES = 1024;
   private static final int MAX_PROGRAM_SIZE = 2500;
 
+  private final String source;
+  private final Expression expression;
   private final LineMatcher matcher;
   private final Prefilter prefilter;
 
@@ -19,7 +22,8 @@ public final class LinePattern {
     Limits.checkLimit(
         "pattern length_bytes", Utf8.countBytes("pattern", pattern), MAX_PATTERN_BYTES);
     PatternParser.Result parsed = PatternParser.parsePattern(pattern);
-    Expression expression = parsed.expression();
+    source = pattern;
+    expression = parsed.expression();
     if (expression.estimateSize() > MAX_PROGRAM_SIZE) {
       throw createError(
           pattern, "its repetitions expand to more than " + MAX_PROGRAM_SIZE + " instructions");
@@ -37,6 +41,23 @@ public final class LinePattern {
   private static PitonException createError(String pattern, String reason) {
     return PitonException.invalidRequest(
         "pattern=" + PitonException.quoteValue(pattern) + " is invalid: " + reason);
+  }
+
+  String getSource() {
+    return source;
+  }
+
+  /** Returns what a file with a matching line contains, unless it has U+017F or U+212A. */
+  public TextCondition deriveCondition() {
+    return RequiredText.deriveCondition(expression);
+  }
+
+  /**
+   * Returns false only if no line of {@code content} matches. It holds whole lines, and may begin a
+   * file. The time is bounded, since an expensive pattern is assumed to match.
+   */
+  public boolean mayMatchLines(byte[] content) {
+    return new LineScreen(matcher, prefilter, content).mayMatch();
   }
 
   LineMatcher getMatcher() {

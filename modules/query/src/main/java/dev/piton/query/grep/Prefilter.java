@@ -48,6 +48,10 @@ final class Prefilter {
     };
   }
 
+  boolean hasLiterals() {
+    return !literals.isEmpty();
+  }
+
   private static List<String> findLiterals(Expression expression) {
     return switch (expression) {
       case Expression.Sequence(List<Expression> items) -> findSequenceLiterals(items);

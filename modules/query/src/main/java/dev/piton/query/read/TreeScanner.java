@@ -25,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,11 +55,20 @@ public final class TreeScanner {
   /** After this many fetches, a read walks a one-sided subtree of any size, as far as it fits. */
   private static final int MAX_LEVEL_FETCH_COUNT = 6;
 
+  /** What a subtree is expected to yield under a sparse filter, whatever its size. */
+  private static final int SPARSE_RESULT_COUNT = 8;
+
   /** An element of the frontier. */
   sealed interface Item permits TreeSpan, Found {}
 
   /** At least one difference, unless there is none. */
   public record Page(List<Difference> differences, boolean hasMore) {}
+
+  /**
+   * Skips the trees for which {@code test} is false, given their directory. If it {@code isSparse},
+   * it probably skips most, so no subtree is read ahead whole.
+   */
+  public record TreeFilter(BiPredicate<RepositoryPath, TreeId> test, boolean isSparse) {}
 
   private record Found(Difference difference) implements Item {}
 
@@ -67,6 +77,7 @@ public final class TreeScanner {
   private final RepositoryPath after;
   private final boolean isRecursive;
   private final Set<RepositoryPath> excludedPaths;
+  private final @Nullable TreeFilter filter;
 
   /** The rest of the result, in path order. */
   private final Deque<Item> frontier = new ArrayDeque<>();
@@ -92,8 +103,10 @@ public final class TreeScanner {
       TreeId newRoot,
       List<RepositoryPath> paths,
       Set<RepositoryPath> excludedPaths,
+      @Nullable TreeFilter filter,
       RepositoryPath after,
       boolean isRecursive) {
+    this.filter = filter;
     this.excludedPaths = excludedPaths;
     this.repository = repository;
     this.after = after;
@@ -124,7 +137,7 @@ public final class TreeScanner {
       TreeId newRoot,
       List<RepositoryPath> paths,
       RepositoryPath after) {
-    return new TreeScanner(repository, oldRoot, newRoot, paths, Set.of(), after, true);
+    return new TreeScanner(repository, oldRoot, newRoot, paths, Set.of(), null, after, true);
   }
 
   /** As {@link #compareRoots}; on a cold cache, its round trips do not grow with the depth. */
@@ -146,7 +159,8 @@ public final class TreeScanner {
       List<RepositoryPath> paths,
       RepositoryPath after,
       boolean isRecursive) {
-    return new TreeScanner(repository, Tree.EMPTY_ID, root, paths, Set.of(), after, isRecursive);
+    return new TreeScanner(
+        repository, Tree.EMPTY_ID, root, paths, Set.of(), null, after, isRecursive);
   }
 
   /** Scans every file as an addition, and does not descend into {@code excludedPaths}. */
@@ -155,9 +169,10 @@ public final class TreeScanner {
       TreeId root,
       List<RepositoryPath> paths,
       List<RepositoryPath> excludedPaths,
+      @Nullable TreeFilter filter,
       RepositoryPath after) {
     return new TreeScanner(
-        repository, Tree.EMPTY_ID, root, paths, Set.copyOf(excludedPaths), after, true);
+        repository, Tree.EMPTY_ID, root, paths, Set.copyOf(excludedPaths), filter, after, true);
   }
 
   /** Returns the next differences; fewer than {@code maxCount} only at the end. */
@@ -248,6 +263,10 @@ public final class TreeScanner {
 
   /** Returns the number of differences to expect from {@code span}. */
   private long addWants(TreeSpan span, long remainingCount, List<Want> wants) {
+    if (filter != null && filter.isSparse()) {
+      span.getTreeIds().forEach(id -> wants.add(new Want.Single(id)));
+      return SPARSE_RESULT_COUNT;
+    }
     boolean isWhole = span.selection().isSelected() && !containsStart(span);
     long expectedCount = isWhole ? span.estimateDifferences(isRecursive) : 1;
     boolean isWalked =
@@ -316,7 +335,8 @@ public final class TreeScanner {
             },
             member ->
                 (span.selection().isSelected() || span.selection().hasChildIn(member))
-                    && Utf8.compare(member.lastName(), firstName) >= 0);
+                    && Utf8.compare(member.lastName(), firstName) >= 0
+                    && passesFilter(span.directory(), member));
     if (parts == null) {
       return null;
     }
@@ -329,6 +349,16 @@ public final class TreeScanner {
       }
     }
     return items;
+  }
+
+  private boolean passesFilter(RepositoryPath directory, Tree.Member member) {
+    return filter == null
+        || !(member.value() instanceof TreeValue.Directory tree)
+        || filter
+            .test()
+            .test(
+                member instanceof Tree.Entry entry ? directory.resolve(entry.name()) : directory,
+                tree.id());
   }
 
   private void compareEntries(TreeSpan part, List<Item> items) {

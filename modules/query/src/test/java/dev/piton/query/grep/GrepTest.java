@@ -13,6 +13,7 @@ import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import dev.piton.api.FileEdit;
 import dev.piton.api.Revision;
+import dev.piton.api.query.FileSelection;
 import dev.piton.api.query.GrepPage;
 import dev.piton.api.query.Queries;
 import dev.piton.model.Decoder;
@@ -23,6 +24,8 @@ import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeId;
 import dev.piton.query.Fixtures;
 import dev.piton.query.RepositoryQueries;
+import dev.piton.query.glob.FileMatcher;
+import dev.piton.query.narrow.SearchAccelerator;
 import dev.piton.testing.InMemoryRepository;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
@@ -147,6 +150,9 @@ class GrepTest {
       assertThat(matchesLine(linePattern, content))
           .as("%s in %s", source, line)
           .isEqualTo(pattern.matcher(line).find());
+      if (!line.isEmpty() && pattern.matcher(line).find()) {
+        assertThat(linePattern.mayMatchLines(content)).as("%s in %s", source, line).isTrue();
+      }
     }
   }
 
@@ -290,7 +296,12 @@ class GrepTest {
               Decoder.decodeAll(cursor.toByteArray(), GrepScan.Position::readFrom),
               1,
               Duration.ofSeconds(-1));
-      position = scan.scanFiles(root, toPaths("a"), List.of());
+      position =
+          scan.scanFiles(
+              root,
+              new FileMatcher(FileSelection.ofPaths(toPaths("a"))),
+              false,
+              SearchAccelerator.NONE);
       scan.getMatches().forEach(match -> actual.add(match.line() + ":" + match.text()));
     }
     assertThat(actual).as(source).isEqualTo(expected);

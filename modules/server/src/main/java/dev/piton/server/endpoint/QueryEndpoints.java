@@ -6,6 +6,8 @@ import static dev.piton.server.admission.RequestClass.READ;
 
 import dev.piton.api.Repository;
 import dev.piton.api.Revision;
+import dev.piton.api.query.FileSelection;
+import dev.piton.api.query.GrepQuery;
 import dev.piton.api.query.LogOptions;
 import dev.piton.api.query.PageRequest;
 import dev.piton.api.query.Queries;
@@ -45,7 +47,17 @@ public final class QueryEndpoints {
         // missing one.
         Route.ofGet("/v1/blame", READ, this::serveBlame, "rev", "path"),
         Route.ofGet(
-            "/v1/list", BULK, this::serveList, "rev", "path", "recursive", "limit", "cursor"),
+            "/v1/list",
+            BULK,
+            this::serveList,
+            "rev",
+            "path",
+            "recursive",
+            "glob",
+            "exclude",
+            "pathspec",
+            "limit",
+            "cursor"),
         Route.ofGet("/v1/show", BULK, this::serveShow, "rev", "limit", "cursor"),
         Route.ofGet(
             "/v1/log", BULK, this::serveLog, "rev", "path", "follow", "files", "limit", "cursor"),
@@ -67,7 +79,10 @@ public final class QueryEndpoints {
             "rev",
             "path",
             "exclude",
+            "pathspec",
+            "glob",
             "pattern",
+            "first_match",
             "limit",
             "cursor"));
   }
@@ -79,8 +94,13 @@ public final class QueryEndpoints {
 
   private void serveList(Exchange exchange) throws IOException {
     QueryParameters query = exchange.getQuery();
-    RepositoryPath path = query.findText("path") == null ? RepositoryPath.ROOT : query.getPath();
     PageRequest page = getPage(query, PageRequest.DEFAULT_LIMIT);
+    FileSelection files = getFileSelection(query);
+    if (!files.equals(FileSelection.ofPaths(files.paths()))) {
+      sendResult(exchange, () -> queries.findFiles(query.getRevision("rev"), files, page));
+      return;
+    }
+    RepositoryPath path = query.findText("path") == null ? RepositoryPath.ROOT : query.getPath();
     sendResult(
         exchange,
         () -> queries.listFiles(query.getRevision("rev"), path, query.getFlag("recursive"), page));
@@ -106,15 +126,18 @@ public final class QueryEndpoints {
   private void serveGrep(Exchange exchange) throws IOException {
     QueryParameters query = exchange.getQuery();
     PageRequest page = getPage(query, PageRequest.DEFAULT_LIMIT);
-    sendResult(
-        exchange,
-        () ->
-            queries.grepFiles(
-                query.getRevision("rev"),
-                query.getPaths(),
-                query.getExcludedPaths(),
-                query.getText("pattern"),
-                page));
+    GrepQuery search =
+        new GrepQuery(
+            getFileSelection(query), query.getText("pattern"), query.getFlag("first_match"));
+    sendResult(exchange, () -> queries.grepFiles(query.getRevision("rev"), search, page));
+  }
+
+  private static FileSelection getFileSelection(QueryParameters query) {
+    return new FileSelection(
+        query.getPaths(),
+        query.getExcludedPaths(),
+        query.getTexts("pathspec"),
+        query.getTexts("glob"));
   }
 
   private void serveDiff(Exchange exchange) throws IOException {

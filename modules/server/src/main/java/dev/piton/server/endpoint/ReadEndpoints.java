@@ -8,6 +8,7 @@ import dev.piton.api.Repository;
 import dev.piton.api.Revision;
 import dev.piton.api.Tip;
 import dev.piton.api.Want;
+import dev.piton.api.query.Searches;
 import dev.piton.client.protocol.Headers;
 import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
@@ -27,8 +28,10 @@ import java.util.List;
  */
 public final class ReadEndpoints {
   private final Repository repository;
+  private final Searches searches;
 
-  public ReadEndpoints(Repository repository) {
+  public ReadEndpoints(Repository repository, Searches searches) {
+    this.searches = searches;
     this.repository = repository;
   }
 
@@ -40,7 +43,7 @@ public final class ReadEndpoints {
         Route.ofGet(
             "/v1/changesets/{id}", READ, exchange -> serveObject(exchange, ObjectKind.CHANGESET)),
         Route.ofGet("/v1/file", READ, this::serveFile, "rev", "path"),
-        Route.ofGet("/v1/archive", BULK, this::serveArchive, "rev", "path"));
+        Route.ofGet("/v1/archive", BULK, this::serveArchive, "rev", "path", "glob"));
   }
 
   private void serveMain(Exchange exchange) throws IOException {
@@ -87,10 +90,17 @@ public final class ReadEndpoints {
 
   private void serveArchive(Exchange exchange) throws IOException {
     exchange.checkCanStream();
-    List<RepositoryPath> paths = exchange.getQuery().getPaths();
-    List<RepositoryPath> selected = paths.isEmpty() ? List.of(RepositoryPath.ROOT) : paths;
+    List<RepositoryPath> named = exchange.getQuery().getPaths();
+    List<String> globs = exchange.getQuery().getTexts("glob");
+    List<RepositoryPath> selected = named.isEmpty() ? List.of(RepositoryPath.ROOT) : named;
     ChangesetId changeset =
-        resolveRevision(exchange, MainRequest.of(MainRequest.Kind.CONTENT, selected));
+        resolveRevision(
+            exchange,
+            globs.isEmpty()
+                ? MainRequest.of(MainRequest.Kind.CONTENT, selected)
+                : MainRequest.TIP_ONLY);
+    List<RepositoryPath> paths =
+        globs.isEmpty() ? named : searches.expandGlobs(changeset, named, globs, () -> {});
     exchange.sendEncoded(
         "application/x-tar",
         output -> {

@@ -88,6 +88,10 @@ public final class QueryParameters {
     return text;
   }
 
+  public List<String> getTexts(String name) {
+    return values.getOrDefault(name, List.of());
+  }
+
   public long getNumber(String name) {
     return parseNumber(name, getText(name));
   }

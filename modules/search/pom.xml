@@ -1,0 +1,32 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.piton</groupId>
+    <artifactId>piton-parent</artifactId>
+    <version>0.7.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>piton-search</artifactId>
+  <description>The search index and the parallel scan of a region cache.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.piton</groupId>
+      <artifactId>piton-query</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.piton</groupId>
+      <artifactId>piton-io</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.piton</groupId>
+      <artifactId>piton-testing</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>
