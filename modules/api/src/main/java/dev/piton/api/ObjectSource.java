@@ -22,6 +22,11 @@ public interface ObjectSource extends TreeSource {
    */
   void fetch(List<Want> wants, Consumer<StoredObject> sink);
 
+  /** As {@link #fetch}, for a large response that no job waits for. */
+  default void preload(List<Want> wants, Consumer<StoredObject> sink) {
+    fetch(wants, sink);
+  }
+
   /**
    * As {@link #fetch}, without the first {@code skipCount} objects, of which it reads no content.
    * The default suits a local source.

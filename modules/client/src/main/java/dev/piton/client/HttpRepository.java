@@ -142,9 +142,19 @@ public class HttpRepository implements Repository, FeedSource {
 
   @Override
   public void fetch(List<Want> wants, Consumer<StoredObject> sink) {
+    readFetch(Call.Kind.FETCH, CallExecutor.STALL_TIMEOUT, wants, sink);
+  }
+
+  @Override
+  public void preload(List<Want> wants, Consumer<StoredObject> sink) {
+    readFetch(Call.Kind.PRELOAD, router.getOptions().timeout(), wants, sink);
+  }
+
+  private void readFetch(
+      Call.Kind kind, Duration stallTimeout, List<Want> wants, Consumer<StoredObject> sink) {
     ResumableStream.readStream(
         router,
-        CallExecutor.STALL_TIMEOUT,
+        stallTimeout,
         new ResumableStream.Reader() {
           private long objectCount;
 
@@ -153,7 +163,7 @@ public class HttpRepository implements Repository, FeedSource {
             return Call.ofBody(
                 "POST",
                 FetchProtocol.PATH,
-                Call.Kind.FETCH,
+                kind,
                 Headers.BINARY_TYPE,
                 FetchProtocol.Request.CODEC.encode(new FetchProtocol.Request(wants, objectCount)),
                 null);

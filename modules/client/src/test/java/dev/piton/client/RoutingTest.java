@@ -97,7 +97,8 @@ class RoutingTest {
     try (Attempt stream = client.router.openStream(Call.ofGet("/v1/watch", Call.Kind.BULK))) {
       streaming.countDown();
       stream.setReadTimeout(Duration.ofHours(1));
-      stream.setReplaceable(() -> client.router.shouldFailOver(stream.getEndpoint()));
+      stream.setReplaceable(
+          () -> client.router.shouldFailOver(stream.getEndpoint(), Call.Kind.FETCH));
       client.readMain();
 
       assertThatThrownBy(stream::read).isInstanceOf(SocketTimeoutException.class);

@@ -52,9 +52,6 @@ final class AttemptPlanner<E> {
   /** A call that is too costly to hedge checks this often whether its node is down. */
   private static final long FAILOVER_CHECK_NANOS = Duration.ofMillis(250).toNanos();
 
-  /** Such a call leaves an unresponsive node only after this. */
-  private static final long LONG_CALL_WAIT_NANOS = Duration.ofSeconds(1).toNanos();
-
   /** Four hops, and the leader's window of entries, hold 4 MiB each. */
   private static final long MAX_BUFFERED_BYTES = 20 << 20;
 
@@ -92,7 +89,7 @@ final class AttemptPlanner<E> {
     this.call = call;
     this.retry = retry;
     this.onlyEndpoint = onlyEndpoint;
-    idleCheckNanos = call.kind() == Call.Kind.BULK ? LONG_CALL_WAIT_NANOS : NEVER;
+    idleCheckNanos = call.kind() == Call.Kind.BULK ? EndpointSelector.LONG_CALL_WAIT_NANOS : NEVER;
     restartTimeout(timeout);
     context.budget().recordCall();
   }
@@ -145,7 +142,7 @@ final class AttemptPlanner<E> {
             .filter(endpoint -> !pending.containsKey(endpoint))
             .sorted(Comparator.comparingInt(endpoint -> Collections.frequency(attempted, endpoint)))
             .toList();
-    long minDelayNanos = call.kind().isHedged ? 0 : LONG_CALL_WAIT_NANOS;
+    long minDelayNanos = EndpointSelector.getFailoverDelayNanos(call.kind());
     for (E next : candidates) {
       if (pending.keySet().stream()
           .allMatch(current -> selector.shouldFailOver(current, next, minDelayNanos))) {

@@ -43,6 +43,9 @@ public final class EndpointHealth {
   /** Stands for the round trip before the first sample, which includes a handshake. */
   private static final long DEFAULT_LATENCY_NANOS = Duration.ofMillis(500).toNanos();
 
+  /** Longer than a load of the tip, during which every probe may be slow. */
+  private static final long MIN_LATENCY_LIFETIME_NANOS = Duration.ofMinutes(30).toNanos();
+
   private static final long MIN_HOLD_DOWN_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long MAX_HOLD_DOWN_NANOS = Duration.ofSeconds(32).toNanos();
 
@@ -56,6 +59,8 @@ public final class EndpointHealth {
   private long probeStartNanos;
   private long lastResponseNanos;
   private long lastLatencyNanos;
+  private long minLatencyNanos = Long.MAX_VALUE;
+  private long minLatencyTimeNanos;
   private long lastEjectionNanos;
   private long holdDownNanos = MIN_HOLD_DOWN_NANOS;
   private long holdDownEndNanos;
@@ -136,6 +141,11 @@ public final class EndpointHealth {
         : latencies.getHighest(MIN_SAMPLE_COUNT - 1);
   }
 
+  /** Returns the round trip without the node's load; {@code Long.MAX_VALUE} before any sample. */
+  long getMinLatencyNanos() {
+    return minLatencyNanos;
+  }
+
   /** Returns whether the last probe was within {@code limitNanos}, but not yet the latency. */
   boolean hasOutdatedLatency(long limitNanos) {
     return isMeasured() && lastLatencyNanos < limitNanos && getLatencyNanos() >= limitNanos;
@@ -171,6 +181,11 @@ public final class EndpointHealth {
       lastResponseNanos = nowNanos;
       latencies.addSample(latencyNanos);
       lastLatencyNanos = latencyNanos;
+      if (latencyNanos <= minLatencyNanos
+          || nowNanos - minLatencyTimeNanos > MIN_LATENCY_LIFETIME_NANOS) {
+        minLatencyNanos = latencyNanos;
+        minLatencyTimeNanos = nowNanos;
+      }
     }
     return latencyNanos;
   }

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,12 @@ import org.jspecify.annotations.Nullable;
 final class EndpointSelector<E> {
   /** A node is slow if its probes exceed those of the fastest node by this plus a sixteenth. */
   private static final long SLOW_MARGIN_NANOS = Duration.ofMillis(15).toNanos();
+
+  /** A call that is too costly to hedge leaves an unresponsive node only after this. */
+  static final long LONG_CALL_WAIT_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** A node whose shortest probes exceed the nearest node's by this is in another region. */
+  private static final long FAR_MARGIN_NANOS = Duration.ofMillis(15).toNanos();
 
   private static final long IDLE_PROBE_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long NEVER = Long.MAX_VALUE;
@@ -76,6 +83,9 @@ final class EndpointSelector<E> {
   /** Returns the nodes in the order in which a call of {@code kind} tries them. */
   synchronized List<E> rankEndpoints(Call.Kind kind) {
     List<Candidate<E>> ranked = rankCandidates(kind.mayWrite());
+    if (kind == Call.Kind.PRELOAD) {
+      moveNearCandidatesFirst(ranked);
+    }
     int choiceCount = kind == Call.Kind.MAIN ? policy.mainReadChoiceCount : 1;
     for (int index = 1; index < Math.min(choiceCount, ranked.size()); index++) {
       Candidate<E> other = ranked.get(index);
@@ -89,6 +99,29 @@ final class EndpointSelector<E> {
     List<E> result = new ArrayList<>(ranked.size());
     ranked.forEach(candidate -> result.add(candidate.endpoint()));
     return result;
+  }
+
+  /**
+   * Bulk transfers delay a node's probes. Sending them to another region for that reason would only
+   * load that region's nodes, and the link.
+   */
+  private void moveNearCandidatesFirst(List<Candidate<E>> ranked) {
+    long nowNanos = clock.getAsLong();
+    ToLongFunction<Candidate<E>> getDistanceNanos =
+        candidate ->
+            candidate.health().hasFailedProbe()
+                    || candidate.health().getProbeDelayNanos(nowNanos) > LONG_CALL_WAIT_NANOS
+                ? NEVER
+                : candidate.health().getMinLatencyNanos();
+    long nearestNanos = ranked.stream().mapToLong(getDistanceNanos).min().orElse(0);
+    ranked.sort(
+        Comparator.comparing(candidate ->
+            getDistanceNanos.applyAsLong(candidate) - nearestNanos > FAR_MARGIN_NANOS));
+  }
+
+  /** Returns the {@code minDelayNanos} of {@link #shouldFailOver} for a call of {@code kind}. */
+  static long getFailoverDelayNanos(Call.Kind kind) {
+    return kind.isHedged ? 0 : LONG_CALL_WAIT_NANOS;
   }
 
   private List<Candidate<E>> rankCandidates() {

@@ -1,5 +1,6 @@
 package dev.piton.client.routing;
 
+import dev.piton.client.protocol.FetchProtocol;
 import dev.piton.client.transport.Attempt;
 import dev.piton.client.transport.Call;
 import dev.piton.model.ErrorCode;
@@ -39,12 +40,13 @@ public final class ResumableStream {
     int failureCount = 0;
     while (true) {
       long progress = reader.getProgress();
-      Attempt attempt = openResponse(router, reader);
+      Call call = reader.createCall();
+      Attempt attempt = openResponse(router, call, progress);
       try (attempt) {
         attempt.setReadTimeout(
             router.getEndpointCount() > 1 && failureCount == 0 ? stallTimeout : options.timeout());
         if (failureCount == 0 && router.getEndpointCount() > 1) {
-          attempt.setReplaceable(() -> router.shouldFailOver(attempt.getEndpoint()));
+          attempt.setReplaceable(() -> router.shouldFailOver(attempt.getEndpoint(), call.kind()));
         }
         reader.readResponse(attempt);
         return;
@@ -67,9 +69,8 @@ public final class ResumableStream {
   /**
    * A cold cache may need several requests for the trees that a resumed fetch skips. It keeps them.
    */
-  private static Attempt openResponse(Router router, Reader reader) {
-    Call call = reader.createCall();
-    boolean isResumedFetch = call.kind() == Call.Kind.FETCH && reader.getProgress() > 0;
+  private static Attempt openResponse(Router router, Call call, long progress) {
+    boolean isResumedFetch = call.target().equals(FetchProtocol.PATH) && progress > 0;
     for (int attemptCount = 1; ; attemptCount++) {
       try {
         return router.openStream(call);

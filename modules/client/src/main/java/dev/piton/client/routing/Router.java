@@ -162,8 +162,11 @@ public final class Router implements AutoCloseable {
   }
 
   /** Returns whether a stream that waits for data from {@code endpoint} should resume elsewhere. */
-  public boolean shouldFailOver(Endpoint endpoint) {
-    return selector.shouldFailOver(endpoint, rankEndpoints().getFirst(), 0);
+  public boolean shouldFailOver(Endpoint endpoint, Call.Kind kind) {
+    return selector.shouldFailOver(
+        endpoint,
+        selector.rankEndpoints(kind).getFirst(),
+        EndpointSelector.getFailoverDelayNanos(kind));
   }
 
   /** Records that a stream from {@code endpoint} failed. */

@@ -44,6 +44,8 @@ public record Call(
     DRAFT_WRITE(TrafficClass.CONTROL, true),
     LONG_POLL(TrafficClass.CONTROL, false),
     FETCH(TrafficClass.FETCH, true),
+    /** A fetch that fills a cache. It stays with a near node that is only slow. */
+    PRELOAD(TrafficClass.FETCH, false),
     QUERY(TrafficClass.FETCH, true),
     WATCH(TrafficClass.BULK, true),
     FEED(TrafficClass.FEED, false),

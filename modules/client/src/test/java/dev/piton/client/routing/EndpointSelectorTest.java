@@ -71,6 +71,27 @@ class EndpointSelectorTest {
   }
 
   @Test
+  void preloadLeavesItsRegionOnlyIfTheNodesThereAreDown() {
+    ScriptedClient region = new ScriptedClient(REGION, "a", "b");
+    region.setLatency("far", 80);
+    region.selector.replaceEndpoints(List.of("far", "a", "b"));
+    region.setLatency("a", 300);
+    region.setLatency("b", 200);
+    for (int millis = 0; millis < 5000; millis++) {
+      region.advanceMillis(1);
+      assertThat(region.selector.rankEndpoints(Call.Kind.PRELOAD)).endsWith("far");
+    }
+    assertThat(region.rankNodes()).startsWith("far");
+
+    region.setResult("b", ProbeResult.UNREADY);
+    region.pauseNode("a");
+    assertThat(
+            region.advanceUntil(
+                () -> region.selector.rankEndpoints(Call.Kind.PRELOAD).getFirst().equals("far")))
+        .isBetween(1000L, 2000L);
+  }
+
+  @Test
   void remoteRegionLeavesACentralCacheThatIsSlowByThirtyMillis() {
     ScriptedClient region = new ScriptedClient(REGION, "a", "b");
     region.setLatency("a", 80);
