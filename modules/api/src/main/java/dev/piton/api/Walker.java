@@ -114,6 +114,11 @@ public final class Walker implements Consumer<StoredObject> {
     steps.removeFirst();
   }
 
+  /** Makes {@code step} the next, for a server that has passed it and then failed to read it. */
+  public void restoreStep(WalkStep.Read step) {
+    steps.addFirst(step);
+  }
+
   public int countPendingSteps() {
     return steps.size();
   }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class HttpTransport implements AutoCloseable {
   /**
    * The HTTP/2 receive windows. A reader that stalls holds up to {@code streamBytes}, and a
-   * connection stops for all its readers once they hold half of {@code connectionBytes}.
+   * connection stops for all its readers once they hold 7/8 of {@code connectionBytes}.
    */
   public record ReceiveWindows(int streamBytes, int connectionBytes) {
     /** A stream sustains 50 MB/s across 80 ms. */

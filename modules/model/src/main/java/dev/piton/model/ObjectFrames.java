@@ -1,6 +1,8 @@
 package dev.piton.model;
 
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.function.Consumer;
 
@@ -10,6 +12,9 @@ import java.util.function.Consumer;
  */
 public final class ObjectFrames {
   public static final int HEADER_BYTES = ObjectId.KEY_BYTES + Integer.BYTES;
+
+  private static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
   /** A sink that can take the objects of a fetch without a call for each. */
   public interface Sink extends Consumer<StoredObject> {
@@ -23,12 +28,18 @@ public final class ObjectFrames {
       int tag, Digest digest, int payloadBytes, byte[] output, int offset) {
     output[offset] = (byte) tag;
     digest.writeTo(output, offset + 1);
-    ByteBuffer.wrap(output).putInt(offset + ObjectId.KEY_BYTES, payloadBytes);
+    INTS.set(output, offset + ObjectId.KEY_BYTES, payloadBytes);
   }
 
-  /** Returns whether the first frame has {@code tag} and {@code digest}. */
-  public static boolean startsWith(byte[] frames, int tag, Digest digest) {
-    return frames[0] == (byte) tag && Digest.fromBytes(frames, 1).equals(digest);
+  public static void writeFrame(StoredObject object, byte[] output, int offset) {
+    byte[] payload = object.encoded();
+    writeHeader(object.id().kind().getCode(), object.id().digest(), payload.length, output, offset);
+    System.arraycopy(payload, 0, output, offset + HEADER_BYTES, payload.length);
+  }
+
+  /** Returns whether the frame at {@code offset} has {@code tag} and {@code digest}. */
+  public static boolean hasKey(byte[] frames, int offset, int tag, Digest digest) {
+    return frames[offset] == (byte) tag && Digest.fromBytes(frames, offset + 1).equals(digest);
   }
 
   public static byte[] copyPayload(byte[] frames, int offset) {
@@ -55,6 +66,6 @@ public final class ObjectFrames {
   }
 
   private static int findEnd(byte[] frames, int offset) {
-    return offset + HEADER_BYTES + ByteBuffer.wrap(frames).getInt(offset + ObjectId.KEY_BYTES);
+    return offset + HEADER_BYTES + (int) INTS.get(frames, offset + ObjectId.KEY_BYTES);
   }
 }

@@ -1,12 +1,14 @@
 package dev.piton.cache.fetch;
 
-import dev.piton.api.WalkStep;
 import dev.piton.api.Want;
 import dev.piton.cache.objects.CachedObject;
 import dev.piton.cache.objects.ObjectCache;
 import dev.piton.cache.objects.WalkRecorder;
+import dev.piton.model.BlobId;
+import dev.piton.model.Limits;
 import dev.piton.model.ObjectFrames;
 import dev.piton.model.PathSelection;
+import dev.piton.model.PitonException;
 import dev.piton.model.TreeId;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -19,9 +21,6 @@ import java.util.concurrent.locks.LockSupport;
  * of the disk. Lands scatter a subtree, since they append only what they change. Thread-safe.
  */
 final class Compactor {
-  /** Fewer reads cost less than the copy. */
-  static final int MIN_READ_COUNT = 8;
-
   private static final int MAX_QUEUED_COUNT = 4096;
   private static final long MAX_BYTES_PER_SECOND = 16 << 20;
 
@@ -63,21 +62,27 @@ final class Compactor {
 
   /** Returns the bytes that it has read. */
   private long writeExtent(TreeId id) {
-    WalkRecorder walk =
-        new WalkRecorder(List.of(new Want.Walk(id, PathSelection.ALL, Want.Depth.CONTENT)));
-    long sizeBytes = 0;
-    for (WalkStep.Read step = walk.getNextStep(); step != null; step = walk.getNextStep()) {
-      CachedObject cached = objects.findObject(step.id());
-      if (cached == null) {
-        return sizeBytes;
+    List<Want> wants = List.of(new Want.Walk(id, PathSelection.ALL, Want.Depth.CONTENT));
+    WalkRecorder walk = new WalkRecorder(wants);
+    long[] sizeBytes = {0};
+    LocalWalk reader = new LocalWalk(wants, objects, FetchPolicy.WARM.beginFetch(wants), _ -> {});
+    try {
+      reader.sendObjects(
+          null,
+          object -> {
+            sizeBytes[0] += ObjectFrames.HEADER_BYTES + object.encoded().length;
+            Limits.checkLimit("subtree size_bytes", sizeBytes[0], MAX_SUBTREE_BYTES);
+            walk.addObject(
+                object.id() instanceof BlobId
+                    ? new CachedObject(object, null)
+                    : objects.verifyObject(object));
+          });
+      if (walk.getNextStep() == null) {
+        objects.rewriteWalk(walk);
       }
-      walk.addObject(cached);
-      sizeBytes += ObjectFrames.HEADER_BYTES + cached.object().encoded().length;
-      if (sizeBytes > MAX_SUBTREE_BYTES) {
-        return sizeBytes;
-      }
+    } catch (PitonException _) {
+      // The subtree stays as it is.
     }
-    objects.rewriteWalk(walk);
-    return sizeBytes;
+    return sizeBytes[0];
   }
 }

@@ -8,6 +8,11 @@ interface Delivery {
   /** Sends what the buffer and the cache hold, and returns whether the fetch has advanced. */
   boolean deliverObjects();
 
+  /** Returns whether the load only keeps the tip in the cache. */
+  default boolean isPreload() {
+    return false;
+  }
+
   /** Returns whether {@link #deliverObjects} can wait for a client. */
   default boolean mayBlock() {
     return false;

@@ -8,14 +8,11 @@ import dev.piton.api.Walker;
 import dev.piton.api.Want;
 import dev.piton.cache.objects.CachedObject;
 import dev.piton.cache.objects.ObjectCache;
-import dev.piton.cache.objects.WalkRecorder;
 import dev.piton.cache.tip.TipTracker;
 import dev.piton.model.BlobId;
-import dev.piton.model.ObjectFrames;
 import dev.piton.model.ObjectId;
 import dev.piton.model.PathSelection;
 import dev.piton.model.StoredObject;
-import dev.piton.model.TreeId;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -67,21 +64,16 @@ public final class Fetcher {
 
   private final class Fetch {
     private final FetchPolicy.FetchState policyState;
+    private final LocalWalk localWalk;
     private final Walker walker;
     private final Iterable<WalkStep> pendingSteps;
     private @Nullable PathSelection coldPaths;
-    private @Nullable CachedObject current;
-
-    /** The outermost small subtree in progress that the disk lacks as an extent. */
-    private @Nullable TreeId scatteredId;
-
-    private int outerStepCount;
-    private int scatteredReadCount;
 
     Fetch(List<Want> wants) {
-      this.policyState = policy.beginFetch(wants);
-      this.walker = new Walker(wants, null, _ -> requireNonNull(current).getTree());
-      this.pendingSteps = walker::iteratePendingSteps;
+      policyState = policy.beginFetch(wants);
+      localWalk = new LocalWalk(wants, objects, policyState, compactor::requestExtent);
+      walker = localWalk.walker;
+      pendingSteps = localWalk.pendingSteps;
     }
 
     CachedObject loadAhead() {
@@ -141,11 +133,11 @@ public final class Fetcher {
           walker.skipStep();
         } else {
           RequestContext.getCurrent().checkDeadline();
-          current = source.apply(step.id());
-          if (current == null) {
+          CachedObject cached = source.apply(step.id());
+          if (cached == null) {
             break;
           }
-          walker.accept(current.object());
+          localWalk.passObject(cached);
         }
         remainingCount--;
       }
@@ -184,53 +176,11 @@ public final class Fetcher {
 
     /** Streams until the response ends or lacks an object. Returns whether it has sent any. */
     private boolean streamObjects(@Nullable FetchBuffer fetchBuffer, Consumer<StoredObject> sink) {
-      boolean hasAdvanced = false;
-      for (WalkStep.Read step = walker.getNextStep(); step != null; step = walker.getNextStep()) {
-        CachedObject cached = fetchBuffer == null ? null : fetchBuffer.findObject(step.id());
-        if (cached != null || !tryStreamExtent(step, sink)) {
-          cached = cached != null ? cached : objects.findObject(step.id(), pendingSteps);
-          if (cached == null) {
-            break;
-          }
-          current = cached;
-          policyState.recordStep(step);
-          walker.accept(cached.object());
-          sink.accept(cached.object());
-        }
-        hasAdvanced = true;
-        countRead();
-      }
+      boolean hasAdvanced = localWalk.sendObjects(fetchBuffer, sink);
       if (hasAdvanced && fetchBuffer != null) {
         fetchBuffer.markDelivered();
       }
       return hasAdvanced;
-    }
-
-    private boolean tryStreamExtent(WalkStep.Read step, Consumer<StoredObject> sink) {
-      if (!(step instanceof WalkStep.Directory directory && WalkRecorder.mayBeExtent(directory))) {
-        return false;
-      }
-      byte[] frames = objects.findExtent(directory.id(), pendingSteps);
-      if (frames != null) {
-        policyState.recordExtent(directory);
-        walker.skipStep();
-        ObjectFrames.sendFrames(frames, sink);
-      } else if (scatteredId == null && directory.fileCount() != Long.MAX_VALUE) {
-        scatteredId = directory.id();
-        outerStepCount = walker.countPendingSteps() - 1;
-        scatteredReadCount = 0;
-      }
-      return frames != null;
-    }
-
-    private void countRead() {
-      scatteredReadCount++;
-      if (scatteredId != null && walker.countPendingSteps() == outerStepCount) {
-        if (scatteredReadCount >= Compactor.MIN_READ_COUNT) {
-          compactor.requestExtent(scatteredId);
-        }
-        scatteredId = null;
-      }
     }
 
     /** Loads at least the walk's next object, with which {@code steps} start. */

@@ -13,6 +13,7 @@ import dev.piton.cache.upstream.Upstream;
 import dev.piton.model.BlobId;
 import dev.piton.model.CorruptDataException;
 import dev.piton.model.ObjectId;
+import dev.piton.model.StoredObject;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 
 /**
  * Loads a batch of misses in one upstream request, with single flight per object across overlapping
@@ -42,7 +44,7 @@ public final class ObjectLoader {
   /** A hedge runs outside its request's slot, so this bounds the memory of all. */
   private static final int MAX_HEDGE_COUNT = 16;
 
-  /** The unread data of 8 streams stops an upstream connection. */
+  /** The unread data of 14 streams stops an upstream connection. */
   private static final int MAX_BLOCKING_STREAM_COUNT = 6;
 
   public final LongAdder missCount = new LongAdder();
@@ -220,13 +222,19 @@ public final class ObjectLoader {
       }
       try (WindowedResponse response =
           new WindowedResponse(objects, wants, batch, fetchBuffer, delivery, streamPermits)) {
-        source.fetch(
-            wants,
+        Consumer<StoredObject> sink =
             object -> {
-              context.reclaimSlot();
+              if (response.isEmpty()) {
+                context.reclaimSlot();
+              }
               upstream.recordObject(object);
               response.addObject(objects.verifyObject(object));
-            });
+            };
+        if (delivery.isPreload() && batch.isStream) {
+          source.preload(wants, sink);
+        } else {
+          source.fetch(wants, sink);
+        }
         // Ends the offer after a response without objects.
         context.reclaimSlot();
         response.checkComplete();

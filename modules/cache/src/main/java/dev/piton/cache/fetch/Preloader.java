@@ -47,10 +47,18 @@ public final class Preloader {
       loader.loadMisses(
           misses,
           fetchBuffer,
-          () -> {
-            onProgress.run();
-            objects.awaitDisk();
-            return fetchBuffer.getReceivedBytes() <= maxBytes;
+          new Delivery() {
+            @Override
+            public boolean deliverObjects() {
+              onProgress.run();
+              objects.awaitDisk();
+              return fetchBuffer.getReceivedBytes() <= maxBytes;
+            }
+
+            @Override
+            public boolean isPreload() {
+              return true;
+            }
           });
       loadedBytes += fetchBuffer.getReceivedBytes();
       // Another request's batch may have ended without the object, or be far from its end.

@@ -57,6 +57,7 @@ final class WindowedResponse implements AutoCloseable {
   private final Semaphore streamPermits;
   private final WalkRecorder recorder;
   private Deadline slowTime = Deadline.after(SLOW_WINDOW_TIME);
+  private boolean isEmpty = true;
   private boolean hasPermit;
   private boolean isBulk;
   private long windowBytes;
@@ -87,7 +88,12 @@ final class WindowedResponse implements AutoCloseable {
         objects.getCapacityBytes() / 4, FetchBuffer.WINDOW_BYTES, MAX_READ_AHEAD_BYTES);
   }
 
+  boolean isEmpty() {
+    return isEmpty;
+  }
+
   void addObject(CachedObject cached) {
+    isEmpty = false;
     recorder.addObject(cached);
     fetchBuffer.addIfPresent(cached);
     batch.recordObject();

@@ -67,11 +67,12 @@ final class BulkRead {
     int start = range.getFirst().entry.offset();
     int end = range.getLast().entry.getEnd();
     try {
-      byte[] bytes =
+      byte[] bytes = new byte[end - start];
+      boolean isRead =
           segment.isWritten(end)
-              ? segment.readBlocking(start, end - start)
-              : segment.tryRead(start, end - start);
-      for (int index = 0; bytes != null && index < range.size(); index++) {
+              ? segment.readBlocking(start, bytes.length, bytes, 0)
+              : segment.tryRead(start, bytes.length, bytes, 0);
+      for (int index = 0; isRead && index < range.size(); index++) {
         LogEntry entry = range.get(index).entry;
         LogKey key = keys.get(range.get(index).position);
         byte[] frame = Arrays.copyOfRange(bytes, entry.offset() - start, entry.getEnd() - start);
@@ -80,7 +81,7 @@ final class BulkRead {
         }
         frames.set(
             range.get(index).position,
-            ObjectFrames.startsWith(frame, key.tag(), key.digest()) ? frame : null);
+            ObjectFrames.hasKey(frame, 0, key.tag(), key.digest()) ? frame : null);
       }
     } catch (IOException e) {
       writer.reportDamage(segment, e.toString());

@@ -14,7 +14,9 @@ import java.util.function.IntUnaryOperator;
  */
 final class Evictor {
   private static final Comparator<LogEntry> ENCLOSING_FIRST =
-      Comparator.comparingInt(LogEntry::offset).thenComparingInt(entry -> -entry.length());
+      Comparator.comparingLong(
+              (LogEntry entry) -> ((long) entry.offset() << Integer.SIZE) - entry.length())
+          .thenComparingLong(LogEntry::keyHash);
 
   private final SegmentTable table;
   private final Runnable flushWrites;
@@ -58,12 +60,14 @@ final class Evictor {
   private List<List<LogEntry>> takeUsedRanges(Segment segment) throws IOException {
     List<List<LogEntry>> ranges = new ArrayList<>();
     int usedEnd = 0;
-    for (LogEntry saved :
-        segment.index.readEntries().stream()
-            .map(entry -> entry.withUseCount(0))
-            .distinct()
-            .sorted(ENCLOSING_FIRST)
-            .toList()) {
+    List<LogEntry> entries = segment.index.readEntries();
+    entries.sort(ENCLOSING_FIRST);
+    LogEntry previous = null;
+    for (LogEntry saved : entries) {
+      if (previous != null && ENCLOSING_FIRST.compare(previous, saved) == 0) {
+        continue;
+      }
+      previous = saved;
       LogEntry current = table.index.findEntry(saved.keyHash(), IntUnaryOperator.identity());
       if (current == null || !current.hasLocationOf(saved)) {
         if (saved.offset() < usedEnd) {
@@ -74,7 +78,9 @@ final class Evictor {
         }
         continue;
       }
-      table.index.findEntry(saved.keyHash(), useCount -> useCount - 1);
+      if (current.useCount() > 0) {
+        table.index.findEntry(saved.keyHash(), useCount -> useCount - 1);
+      }
       LogEntry aged = current.withUseCount(Math.max(0, current.useCount() - 1));
       if (current.offset() < usedEnd) {
         ranges.getLast().add(aged);
@@ -89,8 +95,8 @@ final class Evictor {
   /** The copy keeps the checksums of the original, so it cannot hide damage. */
   private void copyRange(Segment segment, List<LogEntry> range) throws IOException {
     int start = range.getFirst().offset();
-    byte[] bytes = segment.readBlocking(start, range.getFirst().length());
-    if (bytes != null) {
+    byte[] bytes = new byte[range.getFirst().length()];
+    if (segment.readBlocking(start, bytes.length, bytes, 0)) {
       table.appendRun(
           new Run(
               bytes,

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * when its table is rebuilt. Thread-safe.
  */
 final class LogIndex implements AutoCloseable {
-  /** The mean, between the load factors of 0.55 and 0.85. */
-  static final int BYTES_PER_ENTRY = 36;
+  /** The mean, between the load factors of 0.5 and 0.75. */
+  static final int BYTES_PER_ENTRY = 39;
 
   private static final int SHARD_COUNT = 64;
 
@@ -81,8 +81,9 @@ final class LogIndex implements AutoCloseable {
         return null;
       }
       long location = words.get(index + 1);
-      long range = words.get(index + 2) & RANGE_MASK;
-      int useCount = (int) (words.get(index + 2) >>> USE_COUNT_SHIFT);
+      long lastWord = words.get(index + 2);
+      long range = lastWord & RANGE_MASK;
+      int useCount = (int) (lastWord >>> USE_COUNT_SHIFT);
       long newUseCount = Math.clamp(useUpdate.applyAsInt(useCount), 0, LogEntry.MAX_USE_COUNT);
       if (newUseCount != useCount) {
         words.put(index + 2, newUseCount << USE_COUNT_SHIFT | range);
@@ -103,7 +104,7 @@ final class LogIndex implements AutoCloseable {
       int index = findSlot(keyHash);
       usedCount += words.get(index) == 0 ? 1 : 0;
       words.put(index, keyHash).put(index + 1, location).put(index + 2, range);
-      if (100L * SLOT_WORD_COUNT * usedCount > 85L * words.capacity()) {
+      if (100L * SLOT_WORD_COUNT * usedCount > 75L * words.capacity()) {
         rebuildTable();
       }
     }
@@ -113,7 +114,7 @@ final class LogIndex implements AutoCloseable {
       int wordCount = words.capacity();
       int index =
           SLOT_WORD_COUNT * (int) (((keyHash >>> 32) * (wordCount / SLOT_WORD_COUNT)) >>> 32);
-      while (words.get(index) != 0 && words.get(index) != keyHash) {
+      for (long word = words.get(index); word != 0 && word != keyHash; word = words.get(index)) {
         index = index + SLOT_WORD_COUNT == wordCount ? 0 : index + SLOT_WORD_COUNT;
       }
       return index;
@@ -131,7 +132,7 @@ final class LogIndex implements AutoCloseable {
           old.put(index, 0);
         }
       }
-      long wordCount = SLOT_WORD_COUNT * Math.max(MIN_SLOT_COUNT, liveCount * 100 / 55);
+      long wordCount = SLOT_WORD_COUNT * Math.max(MIN_SLOT_COUNT, 2 * liveCount);
       arena = wordCount > MAX_HEAP_WORD_COUNT ? Arena.ofShared() : null;
       words =
           arena == null

@@ -24,8 +24,11 @@ import org.slf4j.LoggerFactory;
  * carrier. One writes, evicts and deletes. Another syncs frames and then saves their index.
  */
 final class LogWriter implements AutoCloseable {
-  /** The queued bytes that end the pause between two bursts of writes. */
-  static final long BURST_BYTES = 4 << 20;
+  /**
+   * The queued bytes that end the pause between two bursts of writes. More would outlive a young
+   * collection on a one-core host.
+   */
+  static final long BURST_BYTES = 512 << 10;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(LogWriter.class);
 

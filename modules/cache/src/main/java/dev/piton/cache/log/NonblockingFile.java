@@ -11,7 +11,6 @@ import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads only what the page cache holds, by {@code preadv2} with {@code RWF_NOWAIT}, which also
@@ -65,28 +64,23 @@ final class NonblockingFile {
     callKernel(SYS_FADVISE, descriptor, offset, length, FADV_WILLNEED, 0, 0);
   }
 
-  byte @Nullable [] tryRead(long offset, int length) {
+  boolean tryRead(long offset, int length, byte[] output, int outputOffset) {
     MemorySegment buffer = BUFFERS.poll();
     if (buffer == null) {
       buffer = Arena.global().allocate(IOVEC_BYTES + BUFFER_BYTES, IOVEC_BYTES);
       buffer.set(JAVA_LONG, 0, buffer.address() + IOVEC_BYTES);
     }
     try {
-      byte[] bytes = null;
       for (int start = 0; start < length; start += BUFFER_BYTES) {
         int count = Math.min(length - start, BUFFER_BYTES);
         buffer.set(JAVA_LONG, Long.BYTES, count);
         if (callKernel(SYS_PREADV2, descriptor, buffer.address(), 1, offset + start, 0, RWF_NOWAIT)
             != count) {
-          return null;
+          return false;
         }
-        if (count == length) {
-          return buffer.asSlice(IOVEC_BYTES, count).toArray(JAVA_BYTE);
-        }
-        bytes = bytes == null ? new byte[length] : bytes;
-        MemorySegment.copy(buffer, JAVA_BYTE, IOVEC_BYTES, bytes, start, count);
+        MemorySegment.copy(buffer, JAVA_BYTE, IOVEC_BYTES, output, outputOffset + start, count);
       }
-      return bytes;
+      return true;
     } finally {
       BUFFERS.add(buffer);
     }

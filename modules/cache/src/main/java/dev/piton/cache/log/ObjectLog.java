@@ -9,7 +9,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
@@ -68,47 +67,80 @@ public final class ObjectLog implements AutoCloseable {
 
   /** {@code planner} runs only if the read has to wait for the device. */
   public byte @Nullable [] readFrames(LogKey key, Consumer<ReadAhead> planner) {
+    FrameBatch batch = new FrameBatch();
+    return addToBatch(key, batch) ? readBatch(batch, planner) : null;
+  }
+
+  /** Returns false if the log lacks {@code key}. It reads only the index, and counts as a use. */
+  public boolean addToBatch(LogKey key, FrameBatch batch) {
     LogEntry entry = findEntry(key, useCount -> useCount + 1);
     Segment segment = entry == null ? null : table.findSegment(entry.segment());
     if (entry == null || segment == null) {
-      return null;
+      return false;
+    }
+    batch.addEntry(key, entry, segment);
+    return true;
+  }
+
+  /**
+   * Returns the frames of {@code batch}, or null if any is unreadable. Only a read that would wait
+   * for the device pays for the hand-off to another thread, and runs {@code planner}.
+   */
+  public byte @Nullable [] readBatch(FrameBatch batch, Consumer<ReadAhead> planner) {
+    byte[] output = batch.createOutput();
+    if (batch.spans.isEmpty()) {
+      return output;
     }
     try {
-      byte[] frames = readRange(segment, entry, planner);
-      if (frames != null
-          && LogEntry.computeChecksum(frames, 0, frames.length) != entry.checksum()) {
-        throw new IOException("the checksum at offset=" + entry.offset() + " does not match");
+      int cachedCount = reads.runInlineRead(() -> readCached(batch.spans, output));
+      List<FrameBatch.Span> uncached = batch.spans.subList(cachedCount, batch.spans.size());
+      if (!uncached.isEmpty()) {
+        batch.hasWaitedForDevice = true;
+        ReadAhead readAhead = new ReadAhead(table);
+        if (uncached.getFirst().segment.gainsFromReadAhead()) {
+          uncached.forEach(readAhead::addSpan);
+          planner.accept(readAhead);
+        }
+        if (!reads.runOffloadedRead(() -> readUncached(uncached, readAhead, output))) {
+          return null;
+        }
       }
-      return frames != null && ObjectFrames.startsWith(frames, key.tag(), key.digest())
-          ? frames
-          : null;
+      return batch.checkOutput(output) ? output : null;
     } catch (TimeoutException _) {
       return null;
-    } catch (IOException e) {
-      writer.reportDamage(segment, e.toString());
+    } catch (FrameBatch.DamageException e) {
+      writer.reportDamage(e.segment, e.toString());
       return null;
     }
   }
 
-  /** Only a read that would wait for the device pays for the hand-off to another thread. */
-  private byte @Nullable [] readRange(Segment segment, LogEntry entry, Consumer<ReadAhead> planner)
-      throws IOException, TimeoutException {
-    Optional<byte[]> cached =
-        reads.runInlineRead(
-            () -> Optional.ofNullable(segment.tryRead(entry.offset(), entry.length())));
-    if (cached.isPresent()) {
-      return cached.get();
+  /** Stops at the first span that the page cache lacks, since each try starts a separate load. */
+  private static int readCached(List<FrameBatch.Span> spans, byte[] output) {
+    int count = 0;
+    for (FrameBatch.Span span : spans) {
+      if (!span.segment.tryRead(span.offset, span.length, output, span.outputOffset)) {
+        break;
+      }
+      count++;
     }
-    ReadAhead readAhead = new ReadAhead(table);
-    if (segment.gainsFromReadAhead()) {
-      planner.accept(readAhead);
+    return count;
+  }
+
+  /** Returns false if a segment has been evicted meanwhile. */
+  private static boolean readUncached(
+      List<FrameBatch.Span> spans, ReadAhead readAhead, byte[] output)
+      throws FrameBatch.DamageException {
+    readAhead.loadRanges();
+    for (FrameBatch.Span span : spans) {
+      try {
+        if (!span.segment.readBlocking(span.offset, span.length, output, span.outputOffset)) {
+          return false;
+        }
+      } catch (IOException e) {
+        throw new FrameBatch.DamageException(span.segment, e.toString());
+      }
     }
-    return reads
-        .runOffloadedRead(() -> {
-          readAhead.loadRanges();
-          return Optional.ofNullable(segment.readBlocking(entry.offset(), entry.length()));
-        })
-        .orElse(null);
+    return true;
   }
 
   /** Returns the size of the key's frames, or 0 if it is absent. It reads only the index. */

@@ -15,7 +15,7 @@ public final class ReadAhead {
   private static final int MAX_KEY_COUNT = 512;
 
   /** Loading a smaller gap costs less than one more request to the device. */
-  private static final int MAX_GAP_BYTES = 16 << 10;
+  static final int MAX_GAP_BYTES = 32 << 10;
 
   private record Range(Segment segment, int offset, int end) {}
 
@@ -39,6 +39,11 @@ public final class ReadAhead {
     ranges.add(new Range(segment, entry.offset(), entry.getEnd() + extraBytes));
     sizeBytes += entry.length() + extraBytes;
     return true;
+  }
+
+  void addSpan(FrameBatch.Span span) {
+    ranges.add(new Range(span.segment, span.offset, span.offset + span.length));
+    sizeBytes += span.length;
   }
 
   /** Counts a key that needs no read, so that planning ends after a bounded number. */

@@ -36,8 +36,8 @@ final class Segment {
   private final NavigableMap<Integer, byte[]> unwrittenRuns = new ConcurrentSkipListMap<>();
   private volatile int writtenBytes;
 
-  /** False on a file system without nonblocking reads, where each read needs a hand-off anyway. */
-  private volatile boolean gainsFromReadAhead = true;
+  private volatile boolean hasBeenRead;
+  private volatile boolean hasNonblockingReads;
 
   /** Opened by the first blocking read. */
   private final AtomicReference<@Nullable Handles> handles = new AtomicReference<>();
@@ -64,21 +64,24 @@ final class Segment {
     unwrittenRuns.headMap(offset).clear();
   }
 
-  /** Returns the range if the heap or the page cache has all of it. */
-  byte @Nullable [] tryRead(int offset, int length) {
+  boolean isWritten(int endOffset) {
+    return endOffset <= writtenBytes;
+  }
+
+  /** Copies the range to {@code output} if the heap or the page cache has all of it. */
+  boolean tryRead(int offset, int length, byte[] output, int outputOffset) {
     Map.Entry<Integer, byte[]> run =
         offset < writtenBytes ? null : unwrittenRuns.floorEntry(offset);
     if (run != null && offset + length <= run.getKey() + run.getValue().length) {
-      byte[] bytes = new byte[length];
-      System.arraycopy(run.getValue(), offset - run.getKey(), bytes, 0, length);
-      return bytes;
+      System.arraycopy(run.getValue(), offset - run.getKey(), output, outputOffset, length);
+      return true;
     }
     Handles current = handles.get();
     if (current == null || !tryAcquire()) {
-      return null;
+      return false;
     }
     try {
-      return current.nonblocking().tryRead(offset, length);
+      return current.nonblocking().tryRead(offset, length, output, outputOffset);
     } finally {
       release();
     }
@@ -87,34 +90,33 @@ final class Segment {
   /**
    * Reads a written range, and waits for the disk. An interrupt would close the file for all.
    *
-   * @return null if the segment is closed
+   * @return false if the segment is closed
    */
-  byte @Nullable [] readBlocking(int offset, int length) throws IOException {
+  boolean readBlocking(int offset, int length, byte[] output, int outputOffset) throws IOException {
     if (!tryAcquire()) {
-      return null;
+      return false;
     }
     try {
       Handles opened = openHandles();
-      FileChannel file = opened.blocking();
-      ByteBuffer bytes = ByteBuffer.allocate(length);
+      ByteBuffer bytes = ByteBuffer.wrap(output, outputOffset, length);
       while (bytes.hasRemaining()) {
-        if (file.read(bytes, (long) offset + bytes.position()) < 0) {
+        if (opened.blocking().read(bytes, (long) offset + length - bytes.remaining()) < 0) {
           throw new EOFException("file=" + path + " ends before offset=" + (offset + length));
         }
       }
-      gainsFromReadAhead = opened.nonblocking().tryRead(offset, 1) != null;
-      return bytes.array();
+      if (!hasNonblockingReads) {
+        hasNonblockingReads = opened.nonblocking().tryRead(offset, 1, new byte[1], 0);
+      }
+      hasBeenRead = true;
+      return true;
     } finally {
       release();
     }
   }
 
-  boolean isWritten(int endOffset) {
-    return endOffset <= writtenBytes;
-  }
-
+  /** False on a file system without nonblocking reads, where each read needs a hand-off anyway. */
   boolean gainsFromReadAhead() {
-    return gainsFromReadAhead;
+    return hasNonblockingReads || !hasBeenRead;
   }
 
   /** Starts to load a range into the page cache. May wait for the disk. */
@@ -131,7 +133,7 @@ final class Segment {
   /** Waits until the page cache has the byte at {@code offset}, if the file does. */
   void awaitLoad(int offset) throws IOException {
     if (offset < writtenBytes) {
-      readBlocking(offset, 1);
+      readBlocking(offset, 1, new byte[1], 0);
     }
   }
 

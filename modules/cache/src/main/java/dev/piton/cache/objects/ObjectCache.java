@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.piton.api.WalkStep;
 import dev.piton.api.Want;
+import dev.piton.cache.log.FrameBatch;
 import dev.piton.cache.log.LogKey;
 import dev.piton.cache.log.ObjectLog;
 import dev.piton.cache.log.ReadAhead;
@@ -34,10 +35,11 @@ import org.jspecify.annotations.Nullable;
 public final class ObjectCache implements AutoCloseable {
   private static final int MAX_MANIFEST_ID_COUNT = 16_384;
 
-  /** Enough for 7 million objects, whatever the heap. */
+  /** Enough for 6 million objects, whatever the heap. */
   private static final long MIN_INDEX_BYTES = 256 << 20;
 
   private static final int MAX_GUESSED_BYTES = 256 << 10;
+  private static final int LAND_BYTES = 16 << 10;
 
   /** The tag of a frame that maps a large blob to its manifest. No kind of object has it. */
   private static final int MANIFEST_ID_TAG = 0x80;
@@ -78,12 +80,8 @@ public final class ObjectCache implements AutoCloseable {
 
   /** {@code pendingSteps} are those of the caller's walk, for which the disk may read ahead. */
   public @Nullable CachedObject findObject(ObjectId id, @Nullable Iterable<WalkStep> pendingSteps) {
-    CachedObject cached = memory.findObject(id);
+    CachedObject cached = findInMemory(id);
     if (cached != null) {
-      memoryHitCount.increment();
-      if (log != null) {
-        log.recordUse(LogKey.ofObject(id));
-      }
       return cached;
     }
     byte[] frame = readFrames(LogKey.ofObject(id), pendingSteps);
@@ -105,11 +103,31 @@ public final class ObjectCache implements AutoCloseable {
     return cached;
   }
 
-  /** Returns the frames of a tree and of all its content, if the disk holds them as an extent. */
-  public byte @Nullable [] findExtent(TreeId id, Iterable<WalkStep> pendingSteps) {
-    byte[] frames = readFrames(LogKey.ofExtent(id), pendingSteps);
+  /** As {@link #findObject}, without the disk. */
+  public @Nullable CachedObject findInMemory(ObjectId id) {
+    CachedObject cached = memory.findObject(id);
+    if (cached != null) {
+      memoryHitCount.increment();
+      if (log != null) {
+        log.recordUse(LogKey.ofObject(id));
+      }
+    }
+    return cached;
+  }
+
+  /** Returns false if the disk lacks {@code key}. */
+  public boolean addToBatch(LogKey key, FrameBatch batch) {
+    return log != null && log.addToBatch(key, batch);
+  }
+
+  /** Returns null if a read fails. {@code pendingSteps} are those that follow {@code batch}. */
+  public byte @Nullable [] readBatch(FrameBatch batch, Iterable<WalkStep> pendingSteps) {
+    byte[] frames =
+        log == null
+            ? batch.createOutput()
+            : log.readBatch(batch, readAhead -> planSteps(pendingSteps, readAhead));
     if (frames != null) {
-      diskHitCount.add(ObjectFrames.countFrames(frames));
+      diskHitCount.add(batch.countLogFrames(frames));
     }
     return frames;
   }
@@ -145,12 +163,18 @@ public final class ObjectCache implements AutoCloseable {
     }
   }
 
-  /** The content of a tree that is not yet read probably follows it, at a third of its size. */
+  /**
+   * The content of a tree that is not yet read probably follows it, at a third of its size. A small
+   * one without an extent is a land's, and is followed only by the rest of that land.
+   */
   private static int estimateFollowingBytes(WalkStep.Read step) {
     return step instanceof WalkStep.Directory directory
             && directory.depth() == Want.Depth.CONTENT
             && directory.paths().isSelected()
-        ? (int) Math.min(directory.sizeBytes() / 3, MAX_GUESSED_BYTES)
+        ? (int)
+            Math.min(
+                directory.sizeBytes() / 3,
+                WalkRecorder.mayBeExtent(directory) ? LAND_BYTES : MAX_GUESSED_BYTES)
         : 0;
   }
 

@@ -6,6 +6,7 @@ import static dev.piton.cache.CacheFixtures.createWalk;
 import static dev.piton.cache.CacheFixtures.fetchIds;
 import static dev.piton.cache.CacheFixtures.runConcurrently;
 import static dev.piton.testing.Conditions.waitUntil;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.api.Repository;
@@ -13,10 +14,18 @@ import dev.piton.api.Tip;
 import dev.piton.api.Want;
 import dev.piton.cache.CacheOptions;
 import dev.piton.cache.HostCache;
+import dev.piton.cache.objects.CachedObject;
+import dev.piton.cache.objects.ClockMemory;
+import dev.piton.cache.objects.ObjectCache;
+import dev.piton.cache.tip.TipTracker;
+import dev.piton.cache.upstream.Upstream;
 import dev.piton.io.FileOperations;
 import dev.piton.model.ObjectFrames;
 import dev.piton.model.ObjectId;
+import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
+import dev.piton.model.TreeId;
+import dev.piton.model.TreeValue;
 import dev.piton.testing.InMemoryRepository;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -67,17 +76,43 @@ class LargeFetchTest {
   }
 
   @Test
-  void scatteredSubtreesBecomeExtentsAgain() {
+  void scatteredFetchTakesFewWrites() {
     try (HostCache host = openHost()) {
-      Want first = createWalk(landFiles(), "src");
-      fetchIds(host, first);
-      int writeCount = countWrites(host, first);
-      assertThat(writeCount).isLessThan(FILE_COUNT / 10);
-      Want second = createWalk(landScatteredChanges(), "src");
+      fetchIds(host, createWalk(landFiles(), "src"));
+      Want walk = createWalk(landScatteredChanges(), "src");
+      fetchIds(host, walk);
 
-      assertThat(countWrites(host, second)).isGreaterThan(2 * writeCount);
-      waitUntil(() -> countWrites(host, second) <= writeCount);
-      assertThat(fetchIds(host, second)).isEqualTo(fetchIds(origin, second));
+      assertThat(countWrites(host, walk)).isLessThan(FILE_COUNT / 25);
+    }
+  }
+
+  @Test
+  void widelyScatteredSubtreeBecomesAnExtentAgain() {
+    // Each MiB gets a segment of its own.
+    CacheOptions options = new CacheOptions(1 << 20, directory, 16 << 20);
+    Tip first = origin.landFiles(createLargeFiles(250, 1, random));
+    Tip second = origin.landFiles(createLargeFiles(250, 2, random));
+    try (HostCache host = HostCache.open(origin, options)) {
+      fetchIds(host, createWalk(first, "src"));
+      fetchIds(host, createWalk(second, "src"));
+    }
+    RepositoryPath path = RepositoryPath.of("src/m0/p7");
+    TreeId id = ((TreeValue.Directory) requireNonNull(origin.findValue(second.root(), path))).id();
+
+    // The first read of a segment after a start counts as one from the device.
+    try (ObjectCache objects =
+        new ObjectCache(
+            new ClockMemory(1 << 20), directory, options.diskBytes(), CachedObject::verify)) {
+      ObjectLoader loader = new ObjectLoader(new Upstream(origin), objects);
+      Fetcher fetcher = new Fetcher(FetchPolicy.WARM, objects, loader, new TipTracker());
+      assertThat(objects.hasExtent(id)).isFalse();
+      fetcher.fetch(List.of(createWalk(second, "src")), _ -> {});
+      waitUntil(() -> objects.hasExtent(id));
+    }
+    try (HostCache host = HostCache.open(origin, options)) {
+      Want walk = createWalk(second, "src");
+      assertThat(fetchIds(host, walk)).isEqualTo(fetchIds(origin, walk));
+      assertThat(host.getStatus().upstreamRequests()).isZero();
     }
   }
 

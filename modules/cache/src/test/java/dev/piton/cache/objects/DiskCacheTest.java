@@ -2,6 +2,7 @@ package dev.piton.cache.objects;
 
 import static dev.piton.cache.CacheFixtures.MEMORY_BYTES;
 import static dev.piton.cache.CacheFixtures.createFiles;
+import static dev.piton.cache.CacheFixtures.createLargeFiles;
 import static dev.piton.cache.CacheFixtures.createWalk;
 import static dev.piton.cache.CacheFixtures.fetchIds;
 import static dev.piton.testing.Conditions.waitUntil;
@@ -13,10 +14,16 @@ import dev.piton.api.Want;
 import dev.piton.cache.CacheOptions;
 import dev.piton.cache.CacheRepository;
 import dev.piton.cache.HostCache;
+import dev.piton.io.FileOperations;
+import dev.piton.model.ObjectFrames;
+import dev.piton.model.StoredObject;
 import dev.piton.testing.InMemoryRepository;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -77,6 +84,54 @@ class DiskCacheTest {
       assertThat(readContents(host)).isEqualTo(readContents(origin));
       assertThat(host.getStatus().upstreamRequests()).isPositive();
     }
+  }
+
+  @Property(tries = 30, seed = "7")
+  void failedReadWithinABatchLeavesTheResponseWhole(@ForAll long seed) throws IOException {
+    Random random = new Random(seed);
+    Path cacheDirectory = Files.createTempDirectory("disk-cache");
+    // Segments of 256 KiB, so that a batch has parts of several.
+    CacheOptions options = new CacheOptions(1 << 20, cacheDirectory, 16 << 20);
+    Want first = createWalk(origin.landFiles(createLargeFiles(200, 1, random)), "src");
+    Want second = createWalk(origin.landFiles(createLargeFiles(200, 31, random)), "src");
+    try (CacheRepository host = HostCache.open(origin, options)) {
+      fetchIds(host, first);
+      fetchIds(host, second);
+    }
+    try (CacheRepository host = HostCache.open(origin, options)) {
+      List<Path> segments =
+          FileOperations.listDirectory(cacheDirectory).stream()
+              .filter(file -> file.toString().endsWith(".frames"))
+              .sorted()
+              .toList();
+      Path damaged = segments.get(random.nextInt(segments.size()));
+      try (FileChannel file = FileChannel.open(damaged, StandardOpenOption.WRITE)) {
+        file.truncate(random.nextLong(file.size()));
+      }
+
+      assertThat(fetchResponse(host, second)).isEqualTo(fetchResponse(origin, second));
+    }
+    FileOperations.deleteRecursively(cacheDirectory);
+  }
+
+  private static byte[] fetchResponse(Repository repository, Want want) {
+    ByteArrayOutputStream response = new ByteArrayOutputStream();
+    repository.fetch(
+        List.of(want),
+        new ObjectFrames.Sink() {
+          @Override
+          public void accept(StoredObject object) {
+            byte[] frame = new byte[ObjectFrames.HEADER_BYTES + object.encoded().length];
+            ObjectFrames.writeFrame(object, frame, 0);
+            acceptFrames(frame);
+          }
+
+          @Override
+          public void acceptFrames(byte[] frames) {
+            response.writeBytes(frames);
+          }
+        });
+    return response.toByteArray();
   }
 
   private List<String> readContents(Repository repository) {

@@ -12,6 +12,7 @@ import org.eclipse.jetty.client.HttpClient;
 import org.eclipse.jetty.client.HttpClientTransport;
 import org.eclipse.jetty.client.transport.HttpClientTransportOverHTTP;
 import org.eclipse.jetty.http.HttpCookieStore;
+import org.eclipse.jetty.http2.BufferingFlowControlStrategy;
 import org.eclipse.jetty.http2.client.HTTP2Client;
 import org.eclipse.jetty.http2.client.transport.HttpClientTransportOverHTTP2;
 import org.eclipse.jetty.io.ArrayByteBufferPool;
@@ -38,6 +39,7 @@ public final class HttpClients implements AutoCloseable {
   private static final int MAX_QUEUED_REQUESTS = 65_536;
   private static final int MAX_REQUEST_HEADER_BYTES = 1 << 20;
   private static final int BUFFER_BYTES = 64 << 10;
+  private static final float RENEWAL_RATIO = 0.125f;
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
 
@@ -112,7 +114,9 @@ public final class HttpClients implements AutoCloseable {
     HTTP2Client http2 = new HTTP2Client(connector);
     http2.setInitialStreamRecvWindow(streamWindowBytes);
     http2.setInitialSessionRecvWindow(connectionWindowBytes);
-    // A node writes 64 KiB at a time; the default would split each write into four frames.
+    // By default, half of a window is consumed before it is renewed, which halves a distant stream.
+    http2.setFlowControlStrategyFactory(() -> new BufferingFlowControlStrategy(RENEWAL_RATIO));
+    // A node writes at least 64 KiB at a time, which the default would split into four frames.
     http2.setMaxFrameSize(BUFFER_BYTES);
     http2.setInputBufferSize(BUFFER_BYTES);
     return startClient(new HttpClientTransportOverHTTP2(http2), 1);

@@ -32,6 +32,8 @@ final class ClientChannel {
   static final int SMALL_WRITE_BYTES = 4 << 10;
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
+  private static final long SLOW_WRITE_NANOS = Duration.ofMillis(25).toNanos();
+
   private record Wait(CompletableFuture<?> completion, long stalledSinceNanos) {}
 
   private final Request request;
@@ -44,6 +46,7 @@ final class ClientChannel {
   private long stalledNanos;
   private long movedBytes;
   private volatile boolean hasBegunResponse;
+  private boolean wasLastWriteSlow;
 
   ClientChannel(
       Request request, Response response, ConnectionAccount account, Runnable beforeCommit) {
@@ -92,9 +95,18 @@ final class ClientChannel {
     } finally {
       account.addBytes(-chargedBytes);
     }
+    wasLastWriteSlow = stalledNanos > SLOW_WRITE_NANOS;
     // Every completed write is progress: a quiet stream writes little, but does not wait.
     recordProgress(PROGRESS_BYTES);
     lastWriteNanos = System.nanoTime();
+  }
+
+  /**
+   * Returns whether a write may exceed {@link #PROGRESS_BYTES}. A client that has been slow would
+   * then seem stalled.
+   */
+  boolean isFastNode() {
+    return !wasLastWriteSlow && Authenticator.isFromNode(request);
   }
 
   /** Returns when the last write of the response ended, or else when the request arrived. */

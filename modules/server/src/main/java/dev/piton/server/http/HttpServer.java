@@ -149,6 +149,8 @@ public final class HttpServer implements AutoCloseable {
   private ConnectionFactory[] createTlsFactories(SSLContext context) {
     HttpConfiguration configuration = createConfiguration();
     configuration.addCustomizer(new SecureRequestCustomizer(false));
+    // HTTP/2 gathers frames up to this size for one write.
+    configuration.setOutputBufferSize(ResponseBody.MAX_NODE_WRITE_BYTES);
     HTTP2ServerConnectionFactory http2 = new HTTP2ServerConnectionFactory(configuration);
     http2.setMaxConcurrentStreams(16_384);
     // 4 MiB carries 50 MB/s across 80 ms. The connection's window must outlast many waiting

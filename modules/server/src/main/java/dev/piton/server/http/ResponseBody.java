@@ -17,6 +17,9 @@ final class ResponseBody extends OutputStream {
   /** With its framing, a write fits in four TLS records and in one TCP segment of 64 KiB. */
   private static final int MAX_BUFFER_BYTES = ClientChannel.PROGRESS_BYTES - 512;
 
+  /** Each write costs a system call and wakes the reader. See journal/fetch-path.md. */
+  static final int MAX_NODE_WRITE_BYTES = 512 << 10;
+
   private static final int MAX_SMALL_BUFFER_BYTES = ClientChannel.SMALL_WRITE_BYTES;
 
   /**
@@ -57,8 +60,10 @@ final class ResponseBody extends OutputStream {
         bufferedSinceNanos = nowNanos;
       }
       if (bufferedBytes == 0 && end - index > MAX_BUFFER_BYTES) {
-        sendBytes(ByteBuffer.wrap(bytes, index, MAX_BUFFER_BYTES), false);
-        index += MAX_BUFFER_BYTES;
+        int count =
+            Math.min(end - index, channel.isFastNode() ? MAX_NODE_WRITE_BYTES : MAX_BUFFER_BYTES);
+        sendBytes(ByteBuffer.wrap(bytes, index, count), false);
+        index += count;
         continue;
       }
       int count = Math.min(end - index, MAX_BUFFER_BYTES - bufferedBytes);

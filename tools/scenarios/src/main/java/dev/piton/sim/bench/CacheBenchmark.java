@@ -82,12 +82,15 @@ public final class CacheBenchmark {
     try (RegionFetchBenchmark fetches = new RegionFetchBenchmark(cluster, options.duration())) {
       startStep("region_fetches");
       ChangesetId tip = store.readMain().changeset();
-      fetches.warmUp(jobs, tip);
+      addComparison(
+          Comparison.of(
+              "region_start", "per region CPU second", fetches.warmUp(jobs, tip), List.of()));
       addComparison(fetches.compareFetches("region_fetches", jobs, tip));
 
       startStep("large_checkouts");
       LargeCheckoutBenchmark checkouts = new LargeCheckoutBenchmark(cluster, options, origin);
       setup.put("large_job", checkouts.describeJob());
+      addComparison(fetches.compareLatencies(jobs, checkouts.getJob(), tip));
       checkouts.compareCheckouts(ROUND_TRIP).forEach(this::addComparison);
 
       startStep("wide_land");

@@ -48,6 +48,10 @@ final class LargeCheckoutBenchmark {
     tar = CheckoutBenchmark.createTarMethod(origin, List.of(job));
   }
 
+  CheckoutJob getJob() {
+    return job;
+  }
+
   String describeJob() {
     return "%d files and %d MB".formatted(job.fileCount(), job.sizeBytes() / 1_000_000);
   }

@@ -1,20 +1,29 @@
 package dev.piton.sim.bench;
 
+import dev.piton.api.Deadline;
+import dev.piton.api.Want;
 import dev.piton.client.HttpTransport;
 import dev.piton.client.PitonClient;
 import dev.piton.config.Role;
 import dev.piton.model.ChangesetId;
+import dev.piton.model.PathSelection;
+import dev.piton.model.RepositoryPath;
 import dev.piton.security.TlsContexts;
 import dev.piton.sim.bench.BenchmarkReport.Comparison;
 import dev.piton.sim.bench.BenchmarkReport.Figure;
 import dev.piton.sim.history.Counters;
 import dev.piton.sim.report.LatencyRecorder;
 import dev.piton.sim.run.LoadDriver;
+import dev.piton.sim.run.Tasks;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
@@ -22,6 +31,9 @@ import javax.net.ssl.SSLContext;
 /** Measures the region cache's CPU time for a fetch of about 300 files. */
 final class RegionFetchBenchmark implements AutoCloseable {
   private static final int CLIENT_COUNT = 8;
+
+  /** With 1,000 jobs, twice the calls after which C2 compiles a method. */
+  private static final int WARM_UP_ROUND_COUNT = 30;
 
   /** So few jobs fit in the heap of any version. */
   private static final int HOT_JOB_COUNT = 50;
@@ -46,11 +58,59 @@ final class RegionFetchBenchmark implements AutoCloseable {
         Stream.generate(() -> cluster.openRegionClient(transport)).limit(CLIENT_COUNT).toList();
   }
 
-  /** Compiles the node's code for {@code jobs}. */
-  void warmUp(List<CheckoutJob> jobs, ChangesetId tip) throws IOException, InterruptedException {
-    measureUncached("piton", jobs, tip);
-    measureCached("piton", jobs, tip);
-    measureCached("piton", jobs.subList(0, HOT_JOB_COUNT), tip);
+  /**
+   * Compiles the node's code, of which some runs once for each fetch. Returns the rate of the first
+   * seconds, which includes the compilers.
+   */
+  Figure warmUp(List<CheckoutJob> jobs, ChangesetId tip) throws IOException, InterruptedException {
+    Figure start = measureUncached("piton_first_seconds", jobs, tip);
+    for (int round = 0; round < WARM_UP_ROUND_COUNT; round++) {
+      cluster.dropPageCache(Role.REGION);
+      Tasks.runAll(jobs, CLIENT_COUNT, job -> discardFetch(job.paths(), tip));
+    }
+    cluster.waitUntilIdle(Role.REGION);
+    return start;
+  }
+
+  private void discardFetch(List<String> paths, ChangesetId tip) {
+    PathSelection selection = PathSelection.of(paths.stream().map(RepositoryPath::of).toList());
+    clients
+        .get(ThreadLocalRandom.current().nextInt(CLIENT_COUNT))
+        .fetch(List.of(new Want.Walk(tip, selection, Want.Depth.CONTENT)), _ -> {});
+  }
+
+  /**
+   * Times small jobs whose connections also carry large fetches, which are read without a pause.
+   */
+  Comparison compareLatencies(List<CheckoutJob> jobs, CheckoutJob largeJob, ChangesetId tip)
+      throws IOException, InterruptedException {
+    Duration time = duration.dividedBy(2);
+    Meter alone = new Meter();
+    alone.runJobs(jobs, tip, time, Integer.MAX_VALUE);
+    Figure aloneFigure = Figure.ofMedian(alone.latencies, "piton_alone");
+    Meter beside = new Meter();
+    Deadline end = Deadline.after(time);
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      Runnable load =
+          () -> {
+            while (!end.isExpired()) {
+              discardFetch(largeJob.paths(), tip);
+            }
+          };
+      List<CompletableFuture<Void>> loads =
+          Stream.generate(() -> CompletableFuture.runAsync(load, executor))
+              .limit(CLIENT_COUNT)
+              .toList();
+      beside.runJobs(jobs, tip, time, Integer.MAX_VALUE);
+      loads.forEach(CompletableFuture::join);
+    }
+    double sizeBytes =
+        cluster.readCounter(Role.REGION, Counters.RESPONSE_BYTES) - beside.startBytes;
+    double cpuSeconds = cluster.readCpuSeconds(Role.REGION) - beside.startCpuSeconds;
+    Figure figure = Figure.ofMedian(beside.latencies, "piton");
+    figure.details().put("mb_per_s", sizeBytes / 1e3 / time.toMillis());
+    figure.details().put("mb_per_cpu_s", sizeBytes / 1e6 / cpuSeconds);
+    return Comparison.of("region_small_beside_large", "p50 ms", figure, List.of(aloneFigure));
   }
 
   Comparison compareFetches(String name, List<CheckoutJob> jobs, ChangesetId tip)
