@@ -131,6 +131,7 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 - [Merging from recorded facts](merge-redesign.md)
 - [Git import](git-import.md)
 - [Git push](git-push.md)
+- [Tags and release branches](release-branches.md)
 - [One merge, with resolutions](one-merge.md)
 - [A search that can stop inside a line](grep-engine.md)
 - [A search index that only rules out](search-index.md)

@@ -14,7 +14,8 @@
 static const char *const DAEMON_COMMANDS[] = {"checkout", "cat",  "blame",  "ls",     "log",
                                               "show",     "grep", "diff",   "watch",  "status",
                                               "commit",   "land", "update", "rebase", "revert",
-                                              "add",      "discard", "drafts", "abandon"};
+                                              "add",      "discard", "drafts", "abandon", "refs",
+                                              "tag",      "branch",  "cherry-pick"};
 
 /* Paths whose meaning depends on the process that opens them. */
 static const char *const PROCESS_PATHS[] = {"/dev/fd/", "/dev/std", "/dev/tty", "/proc/"};

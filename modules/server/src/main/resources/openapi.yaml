@@ -158,11 +158,11 @@ paths:
         - name: from
           in: query
           required: true
-          description: main, a changeset id, a sequence number or git:COMMIT.
+          description: main, a changeset id, a sequence number, git:COMMIT, tag:NAME or branch:NAME.
           schema: {type: string}
         - name: to
           in: query
-          description: main, a changeset id, a sequence number or git:COMMIT.
+          description: main, a changeset id, a sequence number, git:COMMIT, tag:NAME or branch:NAME.
           schema: {type: string, default: main}
         - {$ref: '#/components/parameters/paths'}
         - name: format
@@ -473,6 +473,56 @@ paths:
             application/json:
               schema: {$ref: '#/components/schemas/Draft'}
         default: {$ref: '#/components/responses/Error'}
+  /v1/cherry-pick:
+    post:
+      operationId: cherryPickChangeset
+      summary: Creates a draft with the edits of a changeset on another revision.
+      parameters:
+        - {$ref: '#/components/parameters/draftKey'}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/CherryPick'}
+      responses:
+        '200':
+          description: Success.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Draft'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/refs:
+    get:
+      operationId: listRefs
+      summary: The release branches and then the tags, by name.
+      parameters:
+        - name: kind
+          in: query
+          schema: {$ref: '#/components/schemas/RefKind'}
+        - {$ref: '#/components/parameters/limit'}
+        - {$ref: '#/components/parameters/cursor'}
+      responses:
+        '200':
+          description: Success.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/RefList'}
+        default: {$ref: '#/components/responses/Error'}
+    post:
+      operationId: createRef
+      summary: Creates a tag or a release branch. Needs a token that may land everywhere.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/RefCreation'}
+      responses:
+        '200':
+          description: Success.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Ref'}
+        default: {$ref: '#/components/responses/Error'}
   /v1/backup:
     post:
       operationId: streamBackup
@@ -714,7 +764,7 @@ components:
     rev:
       name: rev
       in: query
-      description: main, a changeset id, a sequence number or git:COMMIT.
+      description: main, a changeset id, a sequence number, git:COMMIT, tag:NAME or branch:NAME.
       schema: {type: string, default: main}
     path:
       name: path
@@ -766,7 +816,7 @@ components:
       required: true
       schema: {$ref: '#/components/schemas/Id'}
     Piton-Sequence:
-      description: Its position on main; absent for a draft.
+      description: Its position on main; absent for a draft and on a branch.
       schema: {type: integer}
   responses:
     Range:
@@ -808,7 +858,7 @@ components:
       pattern: ^[0-9a-f]{64}$
     Sequence:
       type: [integer, 'null']
-      description: The position on main; null for a draft.
+      description: The position on main; null for a draft and on a branch.
     Cursor:
       type: [string, 'null']
       description: The cursor of the next page; null after the last.
@@ -867,6 +917,8 @@ components:
       properties:
         changeset: {$ref: '#/components/schemas/Id'}
         sequence: {$ref: '#/components/schemas/Sequence'}
+        on_branch: {type: boolean, description: Whether it has landed on a release branch.}
+        branch: {type: [string, 'null'], description: The branch on which it landed or for which it is a draft.}
         parent: {$ref: '#/components/schemas/OptionalId'}
         root: {$ref: '#/components/schemas/Id'}
         author: {type: string}
@@ -916,6 +968,7 @@ components:
         author: {type: string}
         time: {$ref: '#/components/schemas/Time'}
         message: {type: string}
+        on_branch: {type: boolean, description: Whether it has landed on a release branch.}
         files:
           type: array
           description: Only with files=true.
@@ -976,6 +1029,7 @@ components:
       properties:
         base: {$ref: '#/components/schemas/Id'}
         idempotency_key: {type: string, description: 'Required by a land, ignored by a draft.'}
+        branch: {type: string, description: 'The release branch to land on, or for which the draft is.'}
         author: {type: string}
         message: {type: string}
         files:
@@ -1014,6 +1068,7 @@ components:
           type: array
           description: Unless these drafts are open, the land is a 409.
           items: {$ref: '#/components/schemas/Id'}
+        branch: {type: string, description: The release branch to land on. A draft for a branch needs it.}
         squash: {type: boolean, description: Lands the stack as one changeset. Needs message.}
         message: {type: string, description: Only with squash.}
     DraftState:
@@ -1057,7 +1112,7 @@ components:
       required: [changeset, sequence]
       properties:
         changeset: {$ref: '#/components/schemas/Id'}
-        sequence: {type: integer}
+        sequence: {$ref: '#/components/schemas/Sequence'}
     Draft:
       type: object
       required: [changeset]
@@ -1068,7 +1123,7 @@ components:
       required: [draft]
       properties:
         draft: {$ref: '#/components/schemas/Id'}
-        onto: {type: string, description: A revision., default: main}
+        onto: {type: string, description: 'A revision; by default the branch of the draft, or main.'}
         as_author:
           type: boolean
           description: With true, the change's proposer restores a draft that was discarded or replaced. With false, the caller has only another subject's rights.
@@ -1088,6 +1143,41 @@ components:
         changeset: {$ref: '#/components/schemas/Id'}
         onto: {type: string, description: A revision., default: main}
         author: {type: string, description: By default the token's subject.}
+    CherryPick:
+      type: object
+      required: [changeset, onto]
+      properties:
+        changeset: {$ref: '#/components/schemas/Id'}
+        onto: {type: string, description: 'A revision. With branch:NAME, the draft is for that branch.'}
+        resolutions:
+          type: array
+          description: One file for each conflicting path. Needs ID from the conflict as onto, or branch:NAME:ID.
+          items: {$ref: '#/components/schemas/FileEdit'}
+    RefKind:
+      type: string
+      enum: [tag, branch]
+    Ref:
+      type: object
+      required: [name, kind, changeset]
+      properties:
+        name: {type: string}
+        kind: {$ref: '#/components/schemas/RefKind'}
+        changeset: {$ref: '#/components/schemas/Id'}
+    RefCreation:
+      type: object
+      required: [name, kind]
+      properties:
+        name: {type: string}
+        kind: {$ref: '#/components/schemas/RefKind'}
+        rev: {type: string, description: A revision that has landed., default: main}
+    RefList:
+      type: object
+      required: [refs, next]
+      properties:
+        refs:
+          type: array
+          items: {$ref: '#/components/schemas/Ref'}
+        next: {$ref: '#/components/schemas/Cursor'}
     Upload:
       type: object
       required: [blob, size, manifest]

@@ -126,6 +126,13 @@ public record Caller(
     }
   }
 
+  /** Throws FORBIDDEN unless the scope permits a land at every path. */
+  public void checkCanCreateRef() {
+    checkPermission(
+        scope.canLand(RepositoryPath.ROOT),
+        "create a tag or a branch, which needs the right to land everywhere");
+  }
+
   /** Throws FORBIDDEN without the admin scope. */
   public void checkIsAdmin() {
     checkPermission(scope.isAdmin(), "administer the repository");

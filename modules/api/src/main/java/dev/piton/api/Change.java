@@ -1,5 +1,7 @@
 package dev.piton.api;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.piton.model.ChangesetId;
 import dev.piton.model.FileChange;
 import dev.piton.model.Limits;
@@ -80,6 +82,13 @@ public record Change(
 
   public Change withLineage(@Nullable Lineage newLineage) {
     return new Change(base, author, message, files, requireUnchanged, newLineage);
+  }
+
+  /** Returns this as the change of a draft for {@code branch}, or itself for null. */
+  public Change withBranch(@Nullable String branch) {
+    return branch == null
+        ? this
+        : withLineage(requireNonNullElse(lineage, Lineage.ORIGINAL).withBranch(branch));
   }
 
   public static Change of(ChangesetId base, String author, String message, List<FileEdit> files) {

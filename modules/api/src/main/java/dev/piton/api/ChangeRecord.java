@@ -100,7 +100,7 @@ public record ChangeRecord(
               landedAs == null
                   ? null
                   : new DraftStatus.Landing(
-                      listing.draft, landedAs, reader.apply(landedAs).getLandedSequence())));
+                      listing.draft, landedAs, reader.apply(landedAs).getPosition())));
       isWithdrawn =
           listing.state == DraftState.ABANDONED
               && (isWithdrawn || draft.description().subject().equals(proposer));
@@ -130,7 +130,7 @@ public record ChangeRecord(
     while (base.isDraft()) {
       base = reader.apply(requireNonNull(base.parent()));
     }
-    return base.getLandedSequence() >= landings.getLast().sequence();
+    return base.getPosition() >= landings.getLast().position();
   }
 
   private static @Nullable String findDropMarkerLand(Changeset draft) {
@@ -166,7 +166,7 @@ public record ChangeRecord(
   public List<DraftStatus.Landing> listLandings() {
     return members.stream()
         .flatMap(member -> Stream.ofNullable(member.landing))
-        .sorted(Comparator.comparingLong(DraftStatus.Landing::sequence))
+        .sorted(Comparator.comparingLong(DraftStatus.Landing::position))
         .toList();
   }
 
@@ -174,14 +174,14 @@ public record ChangeRecord(
    * Throws INVALID_REQUEST if a land of {@code draft} could bring to main what an amendment or a
    * squash has kept off it. The conflict rule misses that, since neither lists a removed file.
    *
-   * @param baseSequence that of the stack which would land
+   * @param basePosition that of the stack which would land
    */
   public void checkLandable(
-      ChangesetId draft, long baseSequence, Function<ChangesetId, Changeset> reader) {
+      ChangesetId draft, long basePosition, Function<ChangesetId, Changeset> reader) {
     int version = getMember(draft).version;
     for (Member member : members) {
       if (member.landing != null
-          && member.landing.sequence() > baseSequence
+          && member.landing.position() > basePosition
           && Lineage.isSquash(reader.apply(member.landing.changeset()).description())) {
         throw PitonException.invalidRequest(
             "the change of draft=%s has already landed, squashed into changeset=%s; rebase the stack first"
@@ -240,7 +240,7 @@ public record ChangeRecord(
                         (landing, field) ->
                             field
                                 .writeDigest(landing.changeset().digest())
-                                .writeVarint(landing.sequence())));
+                                .writeVarint(landing.position())));
   }
 
   private static ChangeRecord readFrom(Decoder decoder) {

@@ -19,11 +19,11 @@ public record DraftStatus(
     String owner,
     @Nullable ChangesetId openDraft,
     List<Landing> landings) {
-  /** {@code draft} landed as {@code changeset}. */
-  public record Landing(ChangesetId draft, ChangesetId changeset, long sequence) {}
+  /** {@code draft} landed as {@code changeset}, which has that {@link Changeset#getPosition}. */
+  public record Landing(ChangesetId draft, ChangesetId changeset, long position) {}
 
   public DraftStatus {
-    landings = landings.stream().sorted(Comparator.comparingLong(Landing::sequence)).toList();
+    landings = landings.stream().sorted(Comparator.comparingLong(Landing::position)).toList();
   }
 
   /** Returns the changeset as which this draft itself has landed, or null. */

@@ -33,6 +33,11 @@ public interface GitIndex {
    */
   GitObject readCommit(ChangesetId changeset);
 
+  /** Returns the id of the commit of each of {@code changesets}. */
+  default List<GitId> readCommitIds(List<ChangesetId> changesets) {
+    return changesets.stream().map(changeset -> readCommit(changeset).id()).toList();
+  }
+
   /** Reads ahead: returns the commits of up to {@code count} sequences, from {@code last} down. */
   List<GitObject> readCommits(long last, int count);
 

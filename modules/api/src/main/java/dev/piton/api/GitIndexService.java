@@ -29,6 +29,15 @@ public record GitIndexService(Repository repository) implements GitIndex {
           new Codec<>((id, encoder) -> encoder.writeDigest(id.digest()), Decoder::readChangesetId),
           OBJECT);
 
+  private static final ServiceMethod<List<ChangesetId>, List<GitId>> READ_COMMIT_IDS =
+      new ServiceMethod<>(
+          "git.read-commit-ids",
+          LOOKUP,
+          new Codec<>(
+              Codec.CHANGESET_ID.toListCodec().writer(),
+              decoder ->
+                  decoder.readList("changeset count", MAX_BATCH_COUNT, Decoder::readChangesetId)),
+          new Codec<>(GitId::writeTo, GitId::readFrom).toListCodec());
   private static final ServiceMethod<Range, List<GitObject>> READ_COMMITS =
       new ServiceMethod<>(
           "git.read-commits",
@@ -71,6 +80,7 @@ public record GitIndexService(Repository repository) implements GitIndex {
     registry.addHandler(READ_COMMIT, (_, changeset) -> index.readCommit(changeset));
     registry.addHandler(
         READ_COMMITS, (_, range) -> limitObjects(index.readCommits(range.last(), range.count())));
+    registry.addHandler(READ_COMMIT_IDS, (_, changesets) -> index.readCommitIds(changesets));
     registry.addHandler(READ_ID_LISTS, (_, trees) -> index.readIdLists(trees));
     registry.addHandler(
         FIND_OBJECTS,
@@ -89,6 +99,13 @@ public record GitIndexService(Repository repository) implements GitIndex {
   @Override
   public GitObject readCommit(ChangesetId changeset) {
     return READ_COMMIT.call(repository, changeset);
+  }
+
+  @Override
+  public List<GitId> readCommitIds(List<ChangesetId> changesets) {
+    List<GitId> ids = READ_COMMIT_IDS.call(repository, changesets);
+    Decoder.check(ids.size() == changesets.size(), "a response lacks commit ids");
+    return ids;
   }
 
   @Override

@@ -22,6 +22,7 @@ public sealed interface GitObject {
    * @param changeset null for a commit that only the archive has, such as one of a side branch
    * @param root null unless the commit's tree is the mapping of that tree
    * @param isShallow whether the import's source lacked a parent
+   * @param isMerged whether a branch or a tag imported it, and main has it as part of a merge
    */
   record Commit(
       GitId id,
@@ -29,7 +30,8 @@ public sealed interface GitObject {
       long mainSequence,
       @Nullable ChangesetId changeset,
       @Nullable TreeId root,
-      boolean isShallow)
+      boolean isShallow,
+      boolean isMerged)
       implements GitObject {
     public static final long OFF_MAIN = Long.MAX_VALUE;
 
@@ -38,9 +40,19 @@ public sealed interface GitObject {
           GitId.compute(GitType.COMMIT, content).equals(id), "a Git commit does not match its id");
     }
 
+    public Commit(
+        GitId id,
+        byte[] content,
+        long mainSequence,
+        @Nullable ChangesetId changeset,
+        @Nullable TreeId root,
+        boolean isShallow) {
+      this(id, content, mainSequence, changeset, root, isShallow, false);
+    }
+
     /** Returns whether this is the commit of {@code mainSequence}. */
     public boolean isOnMain() {
-      return changeset != null && mainSequence != OFF_MAIN;
+      return changeset != null && mainSequence != OFF_MAIN && !isMerged;
     }
   }
 
@@ -50,7 +62,7 @@ public sealed interface GitObject {
   /** An object whose content is a blob: a file, or anything in the archive. */
   record Stored(GitId id, GitType type, BlobRef content) implements GitObject {}
 
-  /** An object that no repository stores. */
+  /** An object that is no blob of the repository, such as an annotated tag. */
   record Inline(GitId id, GitType type, byte[] content) implements GitObject {}
 
   /** An id without content. An import may add that later, so no cache keeps this. */
@@ -74,7 +86,8 @@ public sealed interface GitObject {
               .writeVarint(commit.mainSequence())
               .writeOptional(commit.changeset(), (id, output) -> output.writeDigest(id.digest()))
               .writeOptional(commit.root(), (id, output) -> output.writeDigest(id.digest()))
-              .writeBoolean(commit.isShallow());
+              .writeBoolean(commit.isShallow())
+              .writeBoolean(commit.isMerged());
       case Directory directory -> encoder.writeByte(2).writeDigest(directory.tree().digest());
       case Stored stored ->
           stored.content().writeTo(encoder.writeByte(3).writeByte(stored.type().getCode()));
@@ -94,6 +107,7 @@ public sealed interface GitObject {
               decoder.readVarint(),
               decoder.readOptional(Decoder::readChangesetId),
               decoder.readOptional(input -> new TreeId(input.readDigest())),
+              decoder.readBoolean(),
               decoder.readBoolean());
       case 2 -> new Directory(id, new TreeId(decoder.readDigest()));
       case 3 -> new Stored(id, GitType.fromCode(decoder.readByte()), BlobRef.readFrom(decoder));

@@ -2,7 +2,6 @@ package dev.piton.api;
 
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Codec;
-import dev.piton.model.Decoder;
 import java.util.Optional;
 
 /**
@@ -32,9 +31,7 @@ public final class KeyLookups {
           "keys.find-draft",
           ServiceCall.Kind.WRITE,
           Codec.STRING,
-          new Codec<ChangesetId>(
-                  (id, encoder) -> encoder.writeDigest(id.digest()), Decoder::readChangesetId)
-              .toOptionalCodec());
+          Codec.CHANGESET_ID.toOptionalCodec());
 
   private KeyLookups() {}
 }

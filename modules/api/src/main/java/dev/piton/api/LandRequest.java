@@ -93,6 +93,36 @@ public sealed interface LandRequest {
     }
   }
 
+  /** Lands a change or a draft on a release branch instead, whose history must have its base. */
+  record OnBranch(String branch, LandRequest request) implements LandRequest {
+    public OnBranch {
+      RefName.ofBranch(branch);
+      if (request instanceof OnBranch || request instanceof OfImport) {
+        throw PitonException.invalidRequest("only a change or a draft can land on a branch");
+      }
+    }
+
+    @Override
+    public String idempotencyKey() {
+      return request.idempotencyKey();
+    }
+  }
+
+  /** Returns this request for {@code branch}, or itself for null. */
+  default LandRequest withBranch(@Nullable String branch) {
+    return branch == null ? this : new OnBranch(branch, this);
+  }
+
+  /** Returns what lands, wherever it does. */
+  default LandRequest withoutBranch() {
+    return this instanceof OnBranch land ? land.request() : this;
+  }
+
+  /** Returns null for a land on main. */
+  default @Nullable String findBranch() {
+    return this instanceof OnBranch land ? land.branch() : null;
+  }
+
   private static void checkKey(String key) {
     Limits.checkLimit(
         "idempotency_key length_bytes",

@@ -23,14 +23,16 @@ import org.jspecify.annotations.Nullable;
  * @param reverts the changeset that this draft undoes
  * @param hasCollision whether a rewrite has put another file at the path of one, without a copy
  *     source. A file that the draft modifies may then have become another
+ * @param branch the release branch for which the draft is; null for that of its parent, if any
  */
 public record Lineage(
     Kind kind,
     @Nullable ChangesetId predecessor,
     @Nullable ChangesetId reverts,
-    boolean hasCollision) {
+    boolean hasCollision,
+    @Nullable String branch) {
   /** The first draft of a change that is no revert. */
-  public static final Lineage ORIGINAL = new Lineage(Kind.ORIGINAL, null, null, false);
+  public static final Lineage ORIGINAL = new Lineage(Kind.ORIGINAL, null, null, false, null);
 
   private static final String SQUASHED_KEY = "squashed";
 
@@ -69,17 +71,22 @@ public record Lineage(
   }
 
   public static Lineage ofRevert(ChangesetId reverted) {
-    return new Lineage(Kind.ORIGINAL, null, reverted, false);
+    return new Lineage(Kind.ORIGINAL, null, reverted, false, null);
   }
 
   /** Returns the lineage of a rewrite of {@code predecessor}, which inherits its facts. */
   public static Lineage ofRewrite(Repository repository, Kind kind, ChangesetId predecessor) {
     Changeset draft = repository.readChangeset(predecessor);
-    return new Lineage(kind, predecessor, findReverted(draft), hasCollision(draft));
+    return new Lineage(
+        kind, predecessor, findReverted(draft), hasCollision(draft), draft.findBranch());
   }
 
   public Lineage withCollision() {
-    return new Lineage(kind, predecessor, reverts, true);
+    return new Lineage(kind, predecessor, reverts, true, branch);
+  }
+
+  public Lineage withBranch(@Nullable String newBranch) {
+    return new Lineage(kind, predecessor, reverts, hasCollision, newBranch);
   }
 
   /** Returns the extensions of a draft of a change that {@code proposer} started. */
@@ -175,7 +182,8 @@ public record Lineage(
         .writeByte(Kind.KINDS.indexOf(kind))
         .writeOptional(predecessor, (id, output) -> output.writeDigest(id.digest()))
         .writeOptional(reverts, (id, output) -> output.writeDigest(id.digest()))
-        .writeBoolean(hasCollision);
+        .writeBoolean(hasCollision)
+        .writeOptional(branch, (name, output) -> output.writeString(name));
   }
 
   public static Lineage readFrom(Decoder decoder) {
@@ -185,6 +193,7 @@ public record Lineage(
         Kind.KINDS.get(code),
         decoder.readOptional(Decoder::readChangesetId),
         decoder.readOptional(Decoder::readChangesetId),
-        decoder.readBoolean());
+        decoder.readBoolean(),
+        decoder.readOptional(Decoder::readString));
   }
 }

@@ -7,11 +7,17 @@ import dev.piton.model.GitCommitId;
 import dev.piton.model.PitonException;
 import dev.piton.model.git.GitId;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** A name for a changeset: main, an id, a sequence number or a Git commit. */
+/** A name for a changeset: main, an id, a sequence number, a Git commit, a tag or a branch. */
 public sealed interface Revision {
   static Revision main() {
     return new Main();
+  }
+
+  /** Returns the tip of {@code branch}, or of main for null. */
+  static Revision ofTip(@Nullable String branch) {
+    return branch == null ? main() : new Branch(branch, null);
   }
 
   record Main() implements Revision {
@@ -32,6 +38,35 @@ public sealed interface Revision {
     @Override
     public String toString() {
       return Long.toString(sequence);
+    }
+  }
+
+  record Tag(String name) implements Revision {
+    private static final String PREFIX = "tag:";
+
+    @Override
+    public String toString() {
+      return PREFIX + name;
+    }
+  }
+
+  /**
+   * The tip of a release branch.
+   *
+   * @param pinnedTip the result of an earlier read, which replaces another
+   */
+  record Branch(String name, @Nullable ChangesetId pinnedTip) implements Revision {
+    private static final String PREFIX = "branch:";
+
+    private static Revision parse(String text) {
+      String[] parts = text.split(":", 2);
+      Revision tip = ofTip(RefName.parseBranch(parts[0]));
+      return parts.length == 1 ? tip : tip.pinTo(ChangesetId.parse(parts[1]));
+    }
+
+    @Override
+    public String toString() {
+      return PREFIX + name + (pinnedTip == null ? "" : ":" + pinnedTip);
     }
   }
 
@@ -74,6 +109,12 @@ public sealed interface Revision {
     if (text.equals("main")) {
       return main();
     }
+    if (text.startsWith(Tag.PREFIX)) {
+      return new Tag(RefName.ofTag(text.substring(Tag.PREFIX.length())).name());
+    }
+    if (text.startsWith(Branch.PREFIX)) {
+      return Branch.parse(text.substring(Branch.PREFIX.length()));
+    }
     if (text.startsWith(GitCommit.PREFIX)) {
       try {
         return new GitCommit(new GitCommitId(text.substring(GitCommit.PREFIX.length())));
@@ -94,7 +135,7 @@ public sealed interface Revision {
     throw PitonException.invalidRequest(
         "rev="
             + PitonException.quoteValue(text)
-            + " is not main, a changeset id, a sequence number or git:COMMIT");
+            + " is not main, a changeset id, a sequence number, git:COMMIT, tag:NAME or branch:NAME");
   }
 
   /** As {@link #resolveId(Repository)}, letting a cache prefetch during a read of main. */
@@ -111,6 +152,31 @@ public sealed interface Revision {
       case Id id -> id.id();
       case Sequence sequence -> repository.resolveSequence(sequence.sequence());
       case GitCommit commit -> commit.resolveCommit(repository);
+      case Tag tag -> RefService.readRef(repository, RefName.ofTag(tag.name())).changeset();
+      case Branch(String name, ChangesetId pinnedTip) ->
+          pinnedTip != null
+              ? pinnedTip
+              : RefService.readRef(repository, RefName.ofBranch(name)).changeset();
     };
+  }
+
+  /** Returns the release branch that this names, or null. */
+  default @Nullable String findBranch() {
+    return this instanceof Branch branch ? branch.name() : null;
+  }
+
+  /** Returns whether a land can change the result of {@link #resolveId}. */
+  default boolean isMoving() {
+    return this instanceof Main || (this instanceof Branch branch && branch.pinnedTip() == null);
+  }
+
+  /** Returns a revision that resolves to {@code id}, and names the same branch. */
+  default Revision pinTo(ChangesetId id) {
+    return this instanceof Branch branch ? new Branch(branch.name(), id) : new Id(id);
+  }
+
+  /** Resolves this once, for a request that may be repeated. */
+  default Revision pinIn(Repository repository) {
+    return pinTo(resolveId(repository));
   }
 }

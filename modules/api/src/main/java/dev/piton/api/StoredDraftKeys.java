@@ -38,15 +38,17 @@ public final class StoredDraftKeys {
     if (key.startsWith(EXACT_PREFIX)) {
       return withStoredKey(draft, computeExactKey(description.subject(), key));
     }
+    // A key names a draft for main, and another for each branch.
+    String scopedKey = draft.findBranch() == null ? key : key + " " + draft.findBranch();
     Digest storedKey =
         key.startsWith(BASE_INDEPENDENT_PREFIX)
             ? Digest.compute(
                 new Encoder()
-                    .writeString(key)
+                    .writeString(scopedKey)
                     .writeString(description.subject())
                     .writeString(description.author())
                     .toByteArray())
-            : copyDraft(draft, Instant.EPOCH.atOffset(ZoneOffset.UTC), Map.of(EXTENSION, key))
+            : copyDraft(draft, Instant.EPOCH.atOffset(ZoneOffset.UTC), Map.of(EXTENSION, scopedKey))
                 .toObject()
                 .id()
                 .digest();

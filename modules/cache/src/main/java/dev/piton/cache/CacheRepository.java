@@ -29,6 +29,7 @@ import dev.piton.cache.tip.MainReader;
 import dev.piton.cache.tip.TipTracker;
 import dev.piton.cache.upstream.CacheDrafts;
 import dev.piton.cache.upstream.CachedGitIndex;
+import dev.piton.cache.upstream.CachedRefs;
 import dev.piton.cache.upstream.ResultCache;
 import dev.piton.cache.upstream.Upstream;
 import dev.piton.model.BlobId;
@@ -94,6 +95,7 @@ public abstract sealed class CacheRepository implements Repository, AutoCloseabl
     drafts = new CacheDrafts(upstream);
     gitIndex = new CachedGitIndex(upstream, memoryBytes);
     GitIndexService.addHandlers(services, gitIndex);
+    new CachedRefs(upstream).addHandlers(services);
     changesetsBySequence = new ResultCache<>(memoryBytes / 256, (_, _) -> SMALL_RESULT_BYTES);
     changesetsByGitCommit = new ResultCache<>(memoryBytes / 1024, (_, _) -> SMALL_RESULT_BYTES);
     blobRefs = new ResultCache<>(memoryBytes / 256, (_, _) -> SMALL_RESULT_BYTES);

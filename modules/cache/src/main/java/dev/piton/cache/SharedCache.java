@@ -162,7 +162,7 @@ public final class SharedCache extends CacheRepository {
   @Override
   public Blame readBlame(ChangesetId changeset, RepositoryPath path) {
     Changeset header = readChangeset(changeset);
-    return header.isDraft()
+    return !header.isOnMain()
         ? super.readBlame(changeset, path)
         : blames.readBlame(Tip.of(changeset, header), path);
   }
@@ -170,7 +170,7 @@ public final class SharedCache extends CacheRepository {
   @Override
   public BlameBatch readBlames(BlameBatch.Request request) {
     Changeset header = readChangeset(request.changeset());
-    return header.isDraft()
+    return !header.isOnMain()
         ? super.readBlames(request)
         : blames.readBlames(Tip.of(request.changeset(), header), request.paths());
   }

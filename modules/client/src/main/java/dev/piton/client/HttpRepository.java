@@ -246,9 +246,11 @@ public class HttpRepository implements Repository, FeedSource {
   @Override
   public LandResult land(Caller caller, LandRequest request) {
     LandRequest compact =
-        request instanceof LandRequest.OfChange land
+        request.withoutBranch() instanceof LandRequest.OfChange land
             ? new LandRequest.OfChange(
-                land.idempotencyKey(), ContentUploader.uploadContent(this, caller, land.change()))
+                    land.idempotencyKey(),
+                    ContentUploader.uploadContent(this, caller, land.change()))
+                .withBranch(request.findBranch())
             : request;
     CallExecutor executor = new CallExecutor(router, createCall(Rpc.LAND, caller, compact));
     byte[] response;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Caller;
 import dev.piton.api.ExchangedToken;
+import dev.piton.api.FileEdit;
 import dev.piton.api.Revision;
 import dev.piton.api.query.AuthorRights;
 import dev.piton.api.query.BlameResult;
@@ -187,8 +188,7 @@ public final class PitonClient extends HttpRepository implements Queries, Rewrit
   @Override
   public void watchChangesets(Revision after, List<RepositoryPath> paths, WatchListener listener) {
     // A repeated request must not start at a later tip.
-    Revision start =
-        after instanceof Revision.Main ? new Revision.Id(after.resolveId(this)) : after;
+    Revision start = after.isMoving() ? after.pinIn(this) : after;
     ResumableStream.readStream(
         router, WATCH_STALL_TIMEOUT, new WatchReader(start, paths, listener));
   }
@@ -200,12 +200,9 @@ public final class PitonClient extends HttpRepository implements Queries, Rewrit
       Revision onto,
       List<Resolution> resolutions,
       AuthorRights rights) {
-    ContentUploader uploader = new ContentUploader(this, caller);
-    List<Bodies.File> files =
-        resolutions.stream().map(each -> Bodies.File.of(each, uploader)).toList();
-    uploader.flushBatch();
+    List<Bodies.File> files = uploadResolutions(caller, resolutions);
     // A retry onto a newer tip would be another draft. With resolutions, the node requires an id.
-    Revision pinned = files.isEmpty() ? new Revision.Id(onto.resolveId(this)) : onto;
+    Revision pinned = files.isEmpty() ? onto.pinIn(this) : onto;
     Boolean asAuthor = rights == AuthorRights.DEFAULT ? null : rights == AuthorRights.RESTORE;
     return postJson(
             caller.ensureDraftKey(),
@@ -219,13 +216,34 @@ public final class PitonClient extends HttpRepository implements Queries, Rewrit
   public ChangesetId revertChangeset(
       Caller caller, ChangesetId changeset, Revision onto, @Nullable String author) {
     // A retry onto a newer tip would be another draft.
-    Revision pinned = new Revision.Id(onto.resolveId(this));
+    Revision pinned = onto.pinIn(this);
     return postJson(
             caller.ensureDraftKey(),
             "/v1/revert",
             new Bodies.Revert(changeset, pinned.toString(), author),
             Bodies.Created.class)
         .changeset();
+  }
+
+  @Override
+  public ChangesetId cherryPickChangeset(
+      Caller caller, ChangesetId changeset, Revision onto, List<FileEdit> resolutions) {
+    List<Bodies.File> files = uploadResolutions(caller, Resolution.ofEdits(null, resolutions));
+    Revision pinned = files.isEmpty() ? onto.pinIn(this) : onto;
+    return postJson(
+            caller.ensureDraftKey(),
+            "/v1/cherry-pick",
+            new Bodies.CherryPick(changeset, pinned.toString(), files.isEmpty() ? null : files),
+            Bodies.Created.class)
+        .changeset();
+  }
+
+  private List<Bodies.File> uploadResolutions(Caller caller, List<Resolution> resolutions) {
+    ContentUploader uploader = new ContentUploader(this, caller);
+    List<Bodies.File> files =
+        resolutions.stream().map(each -> Bodies.File.of(each, uploader)).toList();
+    uploader.flushBatch();
+    return files;
   }
 
   /**

@@ -137,7 +137,7 @@ public final class GitExporter {
     ChangesetId imported =
         parent == null ? null : Changesets.findIfPresent(() -> repository.resolveGitCommit(parent));
     Changesets.Header base = resolveBase(after, imported);
-    if (base.changeset().isDraft()) {
+    if (!base.changeset().isOnMain()) {
       throw PitonException.invalidRequest("after=" + after + " is a draft");
     }
     long sequence = base.changeset().getLandedSequence();

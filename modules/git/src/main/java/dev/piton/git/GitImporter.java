@@ -19,6 +19,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -28,6 +29,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
@@ -74,8 +77,8 @@ public final class GitImporter {
   }
 
   /**
-   * Imports until main holds the branch's tip. After a failure main holds a prefix of the history,
-   * and another call continues from there.
+   * Imports until main holds the branch's tip, and then the tags. After a failure main holds a
+   * prefix of the history, and another call continues from there.
    *
    * @param caller needs the admin scope
    * @param listener called on the calling thread
@@ -87,44 +90,72 @@ public final class GitImporter {
       Caller caller,
       Consumer<ImportProgress> listener)
       throws IOException, InterruptedException {
+    return importBranches(gitDirectory, branch, List.of(), repository, caller, listener);
+  }
+
+  /** As {@link #importBranch}, and also imports {@code releaseBranches} under their names. */
+  public static ImportProgress importBranches(
+      Path gitDirectory,
+      String branch,
+      List<String> releaseBranches,
+      Repository repository,
+      Caller caller,
+      Consumer<ImportProgress> listener)
+      throws IOException, InterruptedException {
     try (GitSource git = GitSource.open(gitDirectory, 2 * THREAD_COUNT)) {
+      List<GitSource.Branch> others = new ArrayList<>();
+      for (String name : new LinkedHashSet<>(releaseBranches)) {
+        others.add(git.resolveBranch(name));
+        RefImporter.toBranchName(others.getLast());
+      }
       return new GitImporter(git, repository, caller, listener)
-          .importAndArchive(git.resolveBranch(branch));
+          .importAndArchive(git.resolveBranch(branch), others);
     }
   }
 
   /** Git clients need the commits that are on main, also after a refusal of a later one. */
-  private ImportProgress importAndArchive(GitSource.Branch branch)
+  private ImportProgress importAndArchive(
+      GitSource.Branch branch, List<GitSource.Branch> releaseBranches)
       throws IOException, InterruptedException {
+    omissions.countRefs(
+        Stream.concat(Stream.of(branch), releaseBranches.stream())
+            .map(GitSource.Branch::refName)
+            .collect(Collectors.toSet()));
     try {
       importThrough(branch);
     } catch (PitonException e) {
       if (e.getCode() == ErrorCode.CONFLICT || e.getCode() == ErrorCode.INVALID_REQUEST) {
         try {
-          archiveImports();
+          archiveImports(null);
         } catch (IOException | RuntimeException archiveFailure) {
           e.addSuppressed(archiveFailure);
         }
       }
       throw e;
     }
-    archiveImports();
+    archiveImports(releaseBranches);
     return getProgress();
   }
 
-  private void archiveImports() throws IOException {
+  /** Then imports the tags and {@code releaseBranches}, unless that is null. */
+  private void archiveImports(@Nullable List<GitSource.Branch> releaseBranches) throws IOException {
     ResumePoint main = ResumePoint.read(repository, Retries.sendRequest(repository::readMain));
     try (GitArchiver archiver = new GitArchiver(git, repository, caller, main.tip().sequence())) {
+      long originalSequence = main.readOriginalSequence(repository);
       omissions.addCount(
           Omission.ORIGINAL_COMMITS,
           archiver.archiveImports(
-              main.readOriginalSequence(repository),
-              remainingCount -> listener.accept(getProgress(remainingCount))));
+              originalSequence, remainingCount -> listener.accept(getProgress(remainingCount))));
+      if (releaseBranches != null) {
+        new RefImporter(
+                git, repository, caller, omissions, archiver, contentBytes, originalSequence)
+            .importRefs(releaseBranches);
+      }
     }
   }
 
   private void importThrough(GitSource.Branch branch) throws IOException, InterruptedException {
-    omissions.countRefs(branch.refName());
+
     int failedAttemptCount = 0;
     while (failedAttemptCount < MAX_ATTEMPTS_WITHOUT_PROGRESS) {
       ResumePoint resumePoint =

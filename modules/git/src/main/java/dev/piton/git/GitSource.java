@@ -1,6 +1,7 @@
 package dev.piton.git;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.piton.model.ChangesetId;
 import dev.piton.model.PitonException;
@@ -12,6 +13,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.eclipse.jgit.errors.RepositoryNotFoundException;
@@ -97,9 +100,19 @@ final class GitSource implements AutoCloseable {
     return new Branch(ref.getLeaf().getName(), commit);
   }
 
-  long countRefs(String prefix, String excludedRef) throws IOException {
+  /** Returns the object of each tag, by its short name. */
+  SortedMap<String, ObjectId> listTags() throws IOException {
+    SortedMap<String, ObjectId> tags = new TreeMap<>();
+    for (Ref ref : repository.getRefDatabase().getRefsByPrefix(Constants.R_TAGS)) {
+      tags.put(
+          ref.getName().substring(Constants.R_TAGS.length()), requireNonNull(ref.getObjectId()));
+    }
+    return tags;
+  }
+
+  long countRefs(String prefix, Set<String> excludedRefs) throws IOException {
     return repository.getRefDatabase().getRefsByPrefix(prefix).stream()
-        .filter(ref -> !ref.getName().equals(excludedRef))
+        .filter(ref -> !excludedRefs.contains(ref.getName()))
         .count();
   }
 

@@ -9,6 +9,7 @@ import dev.piton.model.Changeset;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
+import dev.piton.model.TreeId;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,15 +45,22 @@ record ImportVerifier(
   /** Checks {@code commits}, the last of which has just landed as {@code lastSequence}. */
   void verifyBatch(List<GitCommit> commits, long lastSequence) throws IOException {
     List<Changesets.Header> headers = readHeaders(lastSequence, commits.size() + 1).reversed();
+    verifyCommits(commits, headers.stream().map(header -> header.changeset().root()).toList());
+  }
+
+  /**
+   * {@code trees} ends with the root of each commit, and starts with that of the first's parent.
+   */
+  void verifyCommits(List<GitCommit> commits, List<TreeId> trees) throws IOException {
     List<ObjectId> parents = commits.getFirst().parents();
     List<Pair> roots = new ArrayList<>();
     roots.add(
         parents.isEmpty()
             ? Pair.EMPTY
-            : new Pair(git.readTreeId(parents.getFirst()), headers.getFirst().changeset().root()));
+            : new Pair(git.readTreeId(parents.getFirst()), trees.getFirst()));
     for (int index = 0; index < commits.size(); index++) {
-      Changeset changeset = headers.get(headers.size() - commits.size() + index).changeset();
-      roots.add(new Pair(commits.get(index).tree(), changeset.root()));
+      roots.add(
+          new Pair(commits.get(index).tree(), trees.get(trees.size() - commits.size() + index)));
     }
     verifyRoots(roots, commits.stream().map(GitCommit::id).toList());
   }

@@ -126,7 +126,7 @@ public final class MirrorAnchor {
     ChangesetId named = git.readTrailer(commit);
     Changeset changeset =
         named == null ? null : Changesets.findIfPresent(() -> repository.readChangeset(named));
-    if (named != null && changeset != null && !changeset.isDraft()) {
+    if (named != null && changeset != null && changeset.isOnMain()) {
       return new Changesets.Header(named, changeset);
     }
     ChangesetId imported =

@@ -2,8 +2,9 @@ package dev.piton.git;
 
 /** Something in a Git repository that an import does not carry into Piton. */
 public enum Omission {
-  TAGS("tags"),
-  BRANCHES("other branches"),
+  TAGS("tags that have moved, name no commit, are too far from main, or have an invalid name"),
+  TAG_ANNOTATIONS("annotations of tags that follow a land (the tag is imported)"),
+  BRANCHES("other branches (--release-branch imports one)"),
   NOTES_REFS("notes refs"),
   MERGES("side histories of merges (only Git clients get them)"),
   SIGNATURES("commit signatures (only Git clients get them)"),

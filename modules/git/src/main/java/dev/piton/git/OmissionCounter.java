@@ -39,10 +39,9 @@ final class OmissionCounter {
     this.git = git;
   }
 
-  void countRefs(String importedRef) throws IOException {
-    addCount(Omission.TAGS, git.countRefs(Constants.R_TAGS, importedRef));
-    addCount(Omission.BRANCHES, git.countRefs(Constants.R_HEADS, importedRef));
-    addCount(Omission.NOTES_REFS, git.countRefs(Constants.R_NOTES, importedRef));
+  void countRefs(Set<String> importedRefs) throws IOException {
+    addCount(Omission.BRANCHES, git.countRefs(Constants.R_HEADS, importedRefs));
+    addCount(Omission.NOTES_REFS, git.countRefs(Constants.R_NOTES, importedRefs));
   }
 
   void countCommit(GitCommit commit) {

@@ -68,18 +68,29 @@ class ImportFidelityTest extends GitFixture {
       git.runGit("update-ref", "refs/" + ref, "main");
     }
 
+    git.runGit("update-ref", "refs/tags/tree", "main^{tree}");
+
     assertThat(importMain().omissions())
         .isEqualTo(
             Map.of(
-                Omission.TAGS, 3L,
-                Omission.BRANCHES, 1L,
-                Omission.NOTES_REFS, 1L,
-                Omission.MERGES, 1L,
-                Omission.SIGNATURES, 1L,
-                Omission.LFS_POINTERS, 2L,
-                Omission.SUBMODULES, 1L,
-                Omission.ATTRIBUTE_FILES, 1L,
-                Omission.ESCAPED_PATHS, 1L));
+                Omission.TAGS,
+                1L,
+                Omission.BRANCHES,
+                1L,
+                Omission.NOTES_REFS,
+                1L,
+                Omission.MERGES,
+                1L,
+                Omission.SIGNATURES,
+                1L,
+                Omission.LFS_POINTERS,
+                2L,
+                Omission.SUBMODULES,
+                1L,
+                Omission.ATTRIBUTE_FILES,
+                1L,
+                Omission.ESCAPED_PATHS,
+                1L));
   }
 
   @Test

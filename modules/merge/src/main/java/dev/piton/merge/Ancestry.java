@@ -1,14 +1,15 @@
 package dev.piton.merge;
 
+import dev.piton.api.DraftStatus;
 import dev.piton.api.HistoryQuery;
 import dev.piton.api.Repository;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.RepositoryPath;
-import dev.piton.query.read.DraftStack;
 import dev.piton.query.read.FileLists;
 import dev.piton.query.read.LogEntries;
 import dev.piton.query.read.LogEntries.Header;
+import dev.piton.query.read.OffMainHistory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -16,66 +17,78 @@ import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
 /**
- * The changesets up to a revision, by position. A landed changeset's position is its sequence, and
- * the drafts continue the count.
+ * The changesets up to a revision, by position. On main that is the sequence, and a release branch
+ * and the drafts continue the count.
  */
-record Ancestry(Repository repository, DraftStack stack) {
+record Ancestry(Repository repository, OffMainHistory history) {
   private static final int MAX_QUERY_PATH_COUNT = 1024;
 
   /** One changeset of the ancestry. */
   record Step(long position, ChangesetId id, Changeset changeset) {}
 
   static Ancestry readAncestry(Repository repository, ChangesetId top) {
-    return new Ancestry(repository, DraftStack.readStack(repository, top));
+    return new Ancestry(repository, OffMainHistory.readHistory(repository, top));
   }
 
   Step getTop() {
-    return readStep(stack.getBaseSequence() + stack.drafts().size());
+    return readStep(history.getForkSequence() + history.changesets().size());
   }
 
   /** Returns the drafts, lowest first. */
   List<Step> listDrafts() {
-    return LongStream.rangeClosed(1, stack.drafts().size())
-        .mapToObj(offset -> readStep(stack.getBaseSequence() + offset))
+    return listOffMainSteps().stream().filter(step -> step.changeset.isDraft()).toList();
+  }
+
+  /** Returns the last changeset that is not a draft. */
+  Step getLandedTop() {
+    return readStep(getTop().position - listDrafts().size());
+  }
+
+  /** Returns whether {@code landing}, on main or on any branch, is one of these changesets. */
+  boolean contains(DraftStatus.Landing landing) {
+    return landing.position() <= history.getForkSequence()
+        ? repository.readChangeset(landing.changeset()).isOnMain()
+        : landing.position() <= getTop().position
+            && readStep(landing.position()).id.equals(landing.changeset());
+  }
+
+  private List<Step> listOffMainSteps() {
+    return LongStream.rangeClosed(1, history.changesets().size())
+        .mapToObj(offset -> readStep(history.getForkSequence() + offset))
         .toList();
   }
 
   Step readStep(long position) {
-    long offset = position - stack.getBaseSequence();
+    long offset = position - history.getForkSequence();
     if (offset < 0) {
       ChangesetId id = repository.resolveSequence(position);
       return new Step(position, id, repository.readChangeset(id));
     }
-    Header header = offset == 0 ? stack.base() : stack.drafts().get((int) offset - 1);
+    Header header = offset == 0 ? history.fork() : history.changesets().get((int) offset - 1);
     return new Step(position, header.id(), header.changeset());
   }
 
   /** Returns the ancestry of {@code draft}, whose parent is the top of this one. */
   Ancestry appendDraft(ChangesetId draft) {
-    List<Header> drafts = new ArrayList<>(stack.drafts());
+    List<Header> drafts = new ArrayList<>(history.changesets());
     drafts.add(new Header(draft, repository.readChangeset(draft)));
-    return new Ancestry(repository, new DraftStack(stack.base(), drafts));
+    return new Ancestry(repository, new OffMainHistory(history.fork(), drafts));
   }
 
   /** Returns the ancestry of the changeset at {@code position}. */
   Ancestry truncateAt(long position) {
-    long offset = position - stack.getBaseSequence();
+    long offset = position - history.getForkSequence();
     return offset < 0
         ? readAncestry(repository, repository.resolveSequence(position))
         : new Ancestry(
-            repository, new DraftStack(stack.base(), stack.drafts().subList(0, (int) offset)));
+            repository,
+            new OffMainHistory(history.fork(), history.changesets().subList(0, (int) offset)));
   }
 
   /** Returns the position of the last changeset that {@code other} has too. */
   long findCommonPosition(Ancestry other) {
-    List<Header> drafts = stack.drafts();
-    List<Header> otherDrafts = other.stack.drafts();
-    int count = 0;
-    while (count < Math.min(drafts.size(), otherDrafts.size())
-        && drafts.get(count).id().equals(otherDrafts.get(count).id())) {
-      count++;
-    }
-    return Math.min(stack.getBaseSequence(), other.stack.getBaseSequence()) + count;
+    return Math.min(history.getForkSequence(), other.history.getForkSequence())
+        + history.countCommon(other.history);
   }
 
   /**
@@ -88,10 +101,10 @@ record Ancestry(Repository repository, DraftStack stack) {
       return List.of();
     }
     List<RepositoryPath> selectors = coverPaths(paths);
-    List<Step> drafts = listDrafts();
-    Supplier<List<Step>> draftReader =
+    List<Step> offMainSteps = listOffMainSteps();
+    Supplier<List<Step>> offMainReader =
         () ->
-            (isNewestFirst ? drafts.reversed() : drafts)
+            (isNewestFirst ? offMainSteps.reversed() : offMainSteps)
                 .stream()
                     .filter(step -> step.position > after && step.position <= through)
                     .filter(step ->
@@ -104,11 +117,11 @@ record Ancestry(Repository repository, DraftStack stack) {
                 new HistoryQuery(
                     selectors,
                     after,
-                    Math.min(through, stack.getBaseSequence()),
+                    Math.min(through, history.getForkSequence()),
                     isNewestFirst,
                     limit));
-    List<Step> steps = (isNewestFirst ? draftReader : mainReader).get();
-    return steps.isEmpty() ? (isNewestFirst ? mainReader : draftReader).get() : steps;
+    List<Step> steps = (isNewestFirst ? offMainReader : mainReader).get();
+    return steps.isEmpty() ? (isNewestFirst ? mainReader : offMainReader).get() : steps;
   }
 
   private List<Step> readLandedSteps(HistoryQuery query) {

@@ -24,7 +24,7 @@ import dev.piton.model.RepositoryPath;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Creates the drafts of a rebase or a revert. Thread-safe. */
+/** Creates the drafts of a rebase, a revert or a cherry-pick. Thread-safe. */
 public final class DraftRewriter implements Rewrites {
   private static final int MAX_TITLE_LENGTH = 200;
 
@@ -34,11 +34,11 @@ public final class DraftRewriter implements Rewrites {
     this.repository = repository;
   }
 
-  /** Returns whether a rebase onto main would apply the landed {@code draft} again. */
-  public boolean isReverted(ChangesetId draft) {
+  /** Returns whether a rebase onto {@code branch}, or main, would apply the landed draft again. */
+  public boolean isReverted(ChangesetId draft, @Nullable String branch) {
     Ancestry stack = Ancestry.readAncestry(repository, draft);
-    Ancestry main = Ancestry.readAncestry(repository, repository.readMain().changeset());
-    return !new LandedDrafts(stack, main).listPendingDrafts().isEmpty();
+    Ancestry tip = Ancestry.readAncestry(repository, Revision.ofTip(branch).resolveId(repository));
+    return !new LandedDrafts(stack, tip).listPendingDrafts().isEmpty();
   }
 
   @Override
@@ -53,20 +53,18 @@ public final class DraftRewriter implements Rewrites {
       Rewrites.checkPinned(onto);
     }
     return MergeMemory.runRebase(
-        repository,
-        draft,
-        () ->
-            rebaseDraft(caller, draft, onto.resolveId(repository), resolutions, List.of(), rights));
+        repository, draft, () -> rebaseDraft(caller, draft, onto, resolutions, List.of(), rights));
   }
 
   /** Also adds {@code requiredPaths} to the {@code require_unchanged} of the new top draft. */
   public ChangesetId rebaseDraft(
       Caller caller,
       ChangesetId draft,
-      ChangesetId onto,
+      Revision revision,
       List<Resolution> resolutions,
       List<RepositoryPath> requiredPaths,
       AuthorRights rights) {
+    ChangesetId onto = revision.resolveId(repository);
     Ancestry stack = Ancestry.readAncestry(repository, draft);
     if (stack.listDrafts().isEmpty()) {
       throw PitonException.invalidRequest("draft=" + draft + " is a landed changeset, not a draft");
@@ -75,7 +73,7 @@ public final class DraftRewriter implements Rewrites {
     // Each failure follows another update. If that had the same key, staging returns its drafts.
     Deadline deadline = Deadline.after(RequestContext.TIMEOUT);
     for (int attemptCount = 0; attemptCount < 2 || !deadline.isExpired(); attemptCount++) {
-      StackRebase rebase = new StackRebase(keyed, stack, onto, resolutions, rights);
+      StackRebase rebase = new StackRebase(keyed, stack, revision.pinTo(onto), resolutions, rights);
       ChangesetId top = rebase.rebaseStack(requiredPaths);
       if (onto.equals(top)) {
         throw new PitonException(
@@ -103,7 +101,7 @@ public final class DraftRewriter implements Rewrites {
   public RebasePreview previewRebase(
       Caller caller,
       ChangesetId draft,
-      ChangesetId onto,
+      Revision onto,
       List<Resolution> resolutions,
       AuthorRights rights) {
     Ancestry stack = Ancestry.readAncestry(repository, draft);
@@ -116,24 +114,36 @@ public final class DraftRewriter implements Rewrites {
     caller.checkCanWrite();
     String name = requireNonNullElse(author, caller.subject());
     return MergeMemory.runRevert(
+        repository, id, () -> repository.createDraft(caller, buildRevert(caller, id, onto, name)));
+  }
+
+  @Override
+  public ChangesetId cherryPickChangeset(
+      Caller caller, ChangesetId id, Revision onto, List<FileEdit> resolutions) {
+    caller.checkCanWrite();
+    if (!resolutions.isEmpty()) {
+      Rewrites.checkPinned(onto);
+    }
+    return MergeMemory.runRevert(
         repository,
         id,
         () ->
             repository.createDraft(
-                caller, buildRevert(caller, id, onto.resolveId(repository), name)));
+                caller, new CherryPick(repository, caller, id, onto).buildChange(resolutions)));
   }
 
   /** Returns the tree of a revert as a draft that is not listed, and cannot land. */
-  public ChangesetId previewRevert(Caller caller, ChangesetId id, ChangesetId onto) {
+  public ChangesetId previewRevert(Caller caller, ChangesetId id, Revision onto) {
     return stageRevert(caller, id, onto, "preview");
   }
 
   /** Returns a revert that {@link dev.piton.api.DraftUpdate.Publish} can list. */
-  public ChangesetId stageRevert(Caller caller, ChangesetId id, ChangesetId onto, String author) {
+  public ChangesetId stageRevert(Caller caller, ChangesetId id, Revision onto, String author) {
     return repository.getDrafts().stageDraft(caller, buildRevert(caller, id, onto, author));
   }
 
-  private Change buildRevert(Caller caller, ChangesetId id, ChangesetId onto, String author) {
+  private Change buildRevert(Caller caller, ChangesetId id, Revision revision, String author) {
+    ChangesetId onto = revision.resolveId(repository);
     Ancestry source = Ancestry.readAncestry(repository, id);
     Ancestry target = Ancestry.readAncestry(repository, onto);
     Changeset changeset = source.getTop().changeset();
@@ -166,7 +176,9 @@ public final class DraftRewriter implements Rewrites {
     String message =
         "Revert \"%s\"\n\nThis reverts changeset %s.\n"
             .formatted(title.substring(0, title.offsetByCodePoints(0, titleLength)), id);
-    return Change.of(onto, author, message, edits).withLineage(Lineage.ofRevert(id));
+    return Change.of(onto, author, message, edits)
+        .withLineage(Lineage.ofRevert(id))
+        .withBranch(revision.findBranch());
   }
 
   /** Elsewhere a revert would silently skip the files that lack the change. */

@@ -72,9 +72,8 @@ final class LandedDrafts {
     List<Counterpart> candidates = new ArrayList<>();
     for (DraftStatus.Landing landing :
         record == null ? List.<DraftStatus.Landing>of() : record.listLandings()) {
-      if (landing.sequence() > stack.stack().getBaseSequence()
-          && landing.sequence() <= onto.stack().getBaseSequence()) {
-        candidates.add(new Counterpart(landing.sequence(), landing.draft()));
+      if (!stack.contains(landing) && onto.contains(landing)) {
+        candidates.add(new Counterpart(landing.position(), landing.draft()));
       }
     }
     ontoDrafts.forEach(draft -> candidates.add(new Counterpart(draft.position(), draft.id())));

@@ -68,7 +68,7 @@ record RewriteRules(LandedDrafts drafts, Ancestry onto, String subject, AuthorRi
       return false;
     }
     Ancestry earlier = Ancestry.readAncestry(onto.repository(), latest);
-    return earlier.stack().getBaseSequence() == onto.stack().getBaseSequence()
+    return earlier.getLandedTop().id().equals(onto.getLandedTop().id())
         && earlier.findCommonPosition(onto) == onto.getTop().position();
   }
 

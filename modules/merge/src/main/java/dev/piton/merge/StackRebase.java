@@ -10,7 +10,10 @@ import dev.piton.api.ChangeRecord;
 import dev.piton.api.DraftUpdate;
 import dev.piton.api.FileEdit;
 import dev.piton.api.Lineage;
+import dev.piton.api.RefName;
+import dev.piton.api.RefService;
 import dev.piton.api.Repository;
+import dev.piton.api.Revision;
 import dev.piton.api.query.AuthorRights;
 import dev.piton.api.query.ConflictException;
 import dev.piton.api.query.Resolution;
@@ -30,6 +33,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -48,6 +52,9 @@ final class StackRebase {
   private final LandedDrafts landedDrafts;
   private final RewriteRules rules;
   private final boolean hasResolutions;
+
+  /** The release branch of the result; null for main. */
+  private final @Nullable String branch;
 
   /** Those that no draft has used yet, by draft. The empty key is for the first conflict. */
   private final Map<Optional<ChangesetId>, List<FileEdit>> resolutions = new LinkedHashMap<>();
@@ -72,13 +79,28 @@ final class StackRebase {
   StackRebase(
       Caller caller,
       Ancestry stack,
-      ChangesetId onto,
+      Revision onto,
       List<Resolution> resolutions,
       AuthorRights rights) {
     repository = stack.repository();
     this.caller = caller;
     this.stack = stack;
-    this.onto = Ancestry.readAncestry(repository, onto);
+    this.onto = Ancestry.readAncestry(repository, onto.resolveId(repository));
+    branch =
+        Stream.of(
+                onto.findBranch(),
+                stack.getTop().changeset().findBranch(),
+                this.onto.getTop().changeset().findBranch())
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(null);
+    if (branch != null) {
+      // The stores check only new drafts. Main may already have a backport, which would drop it.
+      RefService.checkOnBranch(
+          this.onto.getLandedTop().id(),
+          RefService.readRef(repository, RefName.ofBranch(branch)),
+          repository::readChangeset);
+    }
     content = new DraftContent(repository, caller);
     landedDrafts = new LandedDrafts(stack, this.onto);
     rules = new RewriteRules(landedDrafts, this.onto, caller.subject(), rights);
@@ -178,6 +200,7 @@ final class StackRebase {
   private boolean isInPlace(List<PendingDraft> drafts) {
     return !hasResolutions
         && !drafts.isEmpty()
+        && Objects.equals(branch, stack.getTop().changeset().findBranch())
         && onto.getTop().id().equals(drafts.getFirst().draft().changeset().parent())
         && drafts.stream().map(each -> each.draft().id()).allMatch(this::isCurrent);
   }
@@ -244,7 +267,7 @@ final class StackRebase {
       ChangesetId open = isResolved && record != null ? record.findOpenDraft() : null;
       droppedDrafts.add(
           new DraftUpdate.DroppedDraft(
-              requireNonNullElse(open, draft.id()), onto.stack().getBaseSequence()));
+              requireNonNullElse(open, draft.id()), onto.getLandedTop().position()));
       listedFiles.forEach(file -> orphanedPaths.add(file.path()));
       MergeMemory.getCurrent()
           .retainBytes(
@@ -275,7 +298,7 @@ final class StackRebase {
             Blobs.readText(repository, description.message()),
             List.copyOf(edits.values()),
             List.of(),
-            change.hasCollision() ? lineage.withCollision() : lineage));
+            (change.hasCollision() ? lineage.withCollision() : lineage).withBranch(branch)));
   }
 
   private void stageDraft(ChangesetId source, Change change) {

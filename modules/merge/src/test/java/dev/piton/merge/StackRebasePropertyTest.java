@@ -182,7 +182,7 @@ class StackRebasePropertyTest {
 
     private RebasePreview previewDraft(int index, ChangesetId onto) {
       return rewrites.previewRebase(
-          ADMIN, stackIds.get(index), onto, resolutions, AuthorRights.DEFAULT);
+          ADMIN, stackIds.get(index), new Revision.Id(onto), resolutions, AuthorRights.DEFAULT);
     }
 
     /** A conflict concerns the files of its blobs, and those that are in the way of its path. */

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * {@code root}. Stores keep a changeset that has a sequence only once it is on main.
  *
  * @param parent null only for {@link #GENESIS}
- * @param sequence the position on main; null for a draft
+ * @param sequence the position on main; null for a draft, and on a release branch
  */
 public record Changeset(
     @Nullable ChangesetId parent,
@@ -31,13 +31,34 @@ public record Changeset(
   public static final ChangesetId GENESIS_ID = (ChangesetId) GENESIS.toObject().id();
   private static final int VERSION = 1;
 
+  public boolean isOnMain() {
+    return sequence != null;
+  }
+
+  /** Returns whether it has landed off main, and so has a {@link BranchLink}. */
+  public boolean isOnBranch() {
+    return sequence == null && description.extensions().containsKey(BranchLink.POSITION_KEY);
+  }
+
   public boolean isDraft() {
-    return sequence == null;
+    return !isOnMain() && !isOnBranch();
+  }
+
+  /** Returns the branch on which it landed or for which it was drafted; null for an import. */
+  public @Nullable String findBranch() {
+    return isOnMain() ? null : description.extensions().get(BranchLink.BRANCH_KEY);
+  }
+
+  /** Returns the number of ancestors of a changeset that has landed, on main or on a branch. */
+  public long getPosition() {
+    return isOnBranch()
+        ? Long.parseLong(requireNonNull(description.extensions().get(BranchLink.POSITION_KEY)))
+        : getLandedSequence();
   }
 
   /** Returns the sequence of a changeset that is known to be on main. */
   public long getLandedSequence() {
-    return requireNonNull(sequence, "a draft has no sequence");
+    return requireNonNull(sequence, "only a changeset on main has a sequence");
   }
 
   public StoredObject toObject() {

@@ -19,6 +19,8 @@ public record Codec<T>(BiConsumer<T, Encoder> writer, Function<Decoder, T> reade
 
   public static final Codec<String> STRING =
       new Codec<>((text, encoder) -> encoder.writeString(text), Decoder::readString);
+  public static final Codec<ChangesetId> CHANGESET_ID =
+      new Codec<>((id, encoder) -> encoder.writeDigest(id.digest()), Decoder::readChangesetId);
 
   /** Returns the form that can gain fields; see {@link Decoder#readMessage}. */
   public Codec<T> toMessageCodec() {

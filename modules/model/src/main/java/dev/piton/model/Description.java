@@ -48,6 +48,11 @@ public record Description(
     return new Description(author, subject, time, message, null, null, Text.empty(), Map.of());
   }
 
+  public Description withExtensions(Map<String, String> newExtensions) {
+    return new Description(
+        author, subject, time, message, gitCommit, draft, requireUnchanged, newExtensions);
+  }
+
   public void writeTo(Encoder encoder) {
     encoder.writeString(author).writeString(subject).writeTime(time);
     message.writeTo(encoder);

@@ -17,6 +17,12 @@ public final class Limits {
   /** So many changeset headers of the largest size fit in one log entry. */
   public static final int MAX_STACK_DRAFT_COUNT = 500;
 
+  /** The changesets of a branch that are not on main. A log or a merge reads all their headers. */
+  public static final int MAX_BRANCH_LENGTH = 1000;
+
+  /** Tags and branches together. Each cache holds them in memory. */
+  public static final int MAX_REF_COUNT = 20_000;
+
   public static final int MAX_FETCH_PATH_COUNT = MAX_CHANGE_FILE_COUNT;
 
   /** The files that globs may add to a checkout or an archive. */

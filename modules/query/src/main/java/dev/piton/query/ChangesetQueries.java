@@ -80,6 +80,8 @@ final class ChangesetQueries {
     return new ShowPage(
         id,
         changeset.sequence(),
+        changeset.isOnBranch(),
+        changeset.findBranch(),
         changeset.parent(),
         changeset.root().toString(),
         description.author(),

@@ -17,13 +17,13 @@ import dev.piton.model.FileChange;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.query.CursorCodec.Cursor;
-import dev.piton.query.read.DraftStack;
 import dev.piton.query.read.FileLists;
 import dev.piton.query.read.Interruptions;
 import dev.piton.query.read.LogEntries;
 import dev.piton.query.read.LogEntries.Header;
 import dev.piton.query.read.LogFiles;
 import dev.piton.query.read.LogFiles.Selection;
+import dev.piton.query.read.OffMainHistory;
 import dev.piton.query.read.Proposers;
 import dev.piton.query.read.Snapshot;
 import java.util.ArrayList;
@@ -162,11 +162,11 @@ final class LogQueries {
 
   /** Reads up to {@code limit} ancestors of {@code start}, and itself, that touched the paths. */
   private Batch readBatch(Position start, List<RepositoryPath> paths, int limit) {
-    DraftStack stack = DraftStack.readStack(repository, start.changeset);
+    OffMainHistory offMain = OffMainHistory.readHistory(repository, start.changeset);
     // One changeset past the batch tells whether there is a next one, and where it starts.
     int count = Math.min(limit + 1, HistoryQuery.MAX_LIMIT);
     List<Header> headers =
-        stack.drafts().reversed().stream()
+        offMain.changesets().reversed().stream()
             .filter(draft -> FileLists.touchesPaths(repository, draft.changeset().files(), paths))
             .limit(count)
             .collect(Collectors.toCollection(ArrayList::new));
@@ -174,7 +174,7 @@ final class LogQueries {
         headers.stream().map(Header::id).collect(Collectors.toCollection(ArrayList::new));
     if (headers.size() < count) {
       HistoryQuery query =
-          new HistoryQuery(paths, 0, stack.getBaseSequence(), true, count - headers.size());
+          new HistoryQuery(paths, 0, offMain.getForkSequence(), true, count - headers.size());
       List<HistoryEntry> history = repository.readHistory(query);
       history.forEach(entry -> ids.add(entry.changeset()));
       headers.addAll(LogEntries.readHeaders(repository, history));

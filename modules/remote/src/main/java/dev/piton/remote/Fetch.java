@@ -3,6 +3,9 @@ package dev.piton.remote;
 import dev.piton.api.Deadline;
 import dev.piton.api.GitObject;
 import dev.piton.api.RequestContext;
+import dev.piton.model.BranchLink;
+import dev.piton.model.Changeset;
+import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.MemoryLimitException;
 import dev.piton.model.PitonException;
@@ -23,11 +26,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The steps of one fetch request that both protocol versions share. Not thread-safe. */
 final class Fetch {
   private static final int MAX_SMALL_DEPTH = 2;
+  private static final int MAX_INSPECTED_COUNT = 16;
   private static final Duration KEEP_ALIVE_INTERVAL = Duration.ofSeconds(2);
 
   private final GitObjects objects;
@@ -36,6 +41,7 @@ final class Fetch {
   private final RemoteResponse response;
   private final Namespace.Wants wants;
   private final List<CommitNode> haves;
+  private final boolean wantsBranch;
   private @Nullable CommitSelection commits;
   private Deadline keepAliveTime = Deadline.after(KEEP_ALIVE_INTERVAL);
 
@@ -45,24 +51,66 @@ final class Fetch {
     this.request = request;
     this.response = response;
     this.wants = computeWithMemory(() -> namespace.resolveWants(request));
+    this.wantsBranch =
+        !request.getHaves().isEmpty()
+            && wants.commits().stream()
+                .filter(want -> !want.commit().isOnMain())
+                .limit(MAX_INSPECTED_COUNT)
+                .anyMatch(want -> findBranchLink(want) != null);
     this.haves =
-        computeWithMemory(
-            () -> namespace.findHaves(request.getHaves(), request.hasOption("wait-for-done")));
+        computeWithMemory(() ->
+            namespace.findHaves(
+                request.getHaves(), wantsBranch || request.hasOption("wait-for-done")));
   }
 
   /**
    * Returns the haves to acknowledge. A client sends no ancestor of those, so a draft is left out:
-   * its base says more. Main is a chain, so one of them is enough to send a pack.
+   * its base says more.
    */
   List<GitId> listCommonCommits() {
     return haves.stream()
         .filter(have ->
             have.commit().isOnMain()
                 || have.parents().isEmpty()
+                || (wantsBranch && findBranchLink(have) != null)
                 || request.getShallows().contains(have.getId())
                 || request.hasOption("wait-for-done"))
         .map(CommitNode::getId)
         .toList();
+  }
+
+  /**
+   * Returns whether further haves would hardly make the pack smaller. Main is a chain, so one
+   * common commit is enough for it. A client may name its commit of a branch at any later time.
+   */
+  boolean isReady() {
+    return !wantsBranch && !listCommonCommits().isEmpty();
+  }
+
+  private @Nullable BranchLink findBranchLink(CommitNode node) {
+    ChangesetId id = node.commit().changeset();
+    if (id == null || node.commit().isOnMain() || node.parents().isEmpty()) {
+      return null;
+    }
+    Changeset changeset = objects.getRepository().readChangeset(id);
+    return changeset.isOnBranch() ? BranchLink.of(changeset) : null;
+  }
+
+  /** A client names no ancestor of an acknowledged commit, so this adds the last one on main. */
+  private List<CommitNode> addFork(List<CommitNode> shallows) {
+    long sequence =
+        !wantsBranch || !shallows.stream().allMatch(shallow -> shallow.commit().isOnMain())
+            ? 0
+            : haves.stream()
+                .flatMap(have -> Stream.ofNullable(findBranchLink(have)))
+                .mapToLong(BranchLink::getForkSequence)
+                .max()
+                .orElse(0);
+    return sequence > 0
+            && objects.getIndex().readCommits(sequence, 1).getFirst()
+                instanceof GitObject.Commit fork
+        ? Stream.concat(haves.stream(), Stream.of(CommitNode.of(fork))).toList()
+        : haves;
   }
 
   CommitSelection selectCommits() {
@@ -86,7 +134,8 @@ final class Fetch {
     if (request.getDepth() == 0
         || request.getDepth() > MAX_SMALL_DEPTH
         || request.hasOption("deepen-relative")) {
-      return new ClientState(haves, namespace.findCommits(ids), Set.of());
+      List<CommitNode> shallows = namespace.findCommits(ids);
+      return new ClientState(addFork(shallows), shallows, Set.of());
     }
     List<CommitNode> cached = new ArrayList<>();
     Set<GitId> unresolved = new HashSet<>();
@@ -129,6 +178,9 @@ final class Fetch {
                     objects, selectedCommits, hasSideBand ? this::sendKeepAlive : () -> {});
             // A wanted tree is walked whole, so it precedes any comparison with a base.
             result.addWantedObjects(wants.otherObjects(), wants.filter());
+            if (request.hasOption("include-tag")) {
+              result.addWantedObjects(namespace.findTags(result.getCommits()), wants.filter());
+            }
             result.addCommitContents(selectedCommits, wants.filter(), wants.hint());
             result.finishSelection();
             return result;

@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.piton.api.Caller;
 import dev.piton.api.Repository;
+import dev.piton.api.RequestContext;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.PitonException;
 import dev.piton.model.git.GitId;
@@ -31,6 +32,7 @@ public final class GitRemote {
 
   private final Repository repository;
   private final long maxKeptBytes;
+  private final ListedRefs listedRefs;
   private final TreeRequests treeRequests = new TreeRequests();
   private final ServedCommits servedCommits = new ServedCommits();
   private final Cache<GitId, ChangesetId> listedViews =
@@ -43,6 +45,7 @@ public final class GitRemote {
   GitRemote(Repository repository, long maxKeptBytes) {
     this.maxKeptBytes = maxKeptBytes;
     this.repository = repository;
+    this.listedRefs = new ListedRefs(repository);
   }
 
   /**
@@ -93,7 +96,12 @@ public final class GitRemote {
         url instanceof RemoteUrl.View
             ? served.filter(listedViews.asMap()::containsKey)
             : Stream.concat(served, openRepositoryBases().sampleMain().stream());
-    ReceivePack.writeAdvertisement(haves.distinct().toList(), new PacketWriter(output));
+    ReceivePack.writeAdvertisement(
+        haves.distinct().toList(),
+        url instanceof RemoteUrl.View
+            ? List.of()
+            : RequestContext.getCurrent().computeWithMemory(listedRefs::listAllRefs),
+        new PacketWriter(output));
   }
 
   /**
@@ -117,7 +125,8 @@ public final class GitRemote {
 
   private Namespace openNamespace(RemoteUrl url, GitObjects objects) {
     return switch (url) {
-      case RemoteUrl.Whole whole -> new RepositoryNamespace(objects, whole.hint(), treeRequests);
+      case RemoteUrl.Whole whole ->
+          new RepositoryNamespace(objects, whole.hint(), treeRequests, listedRefs);
       case RemoteUrl.View view -> new ViewNamespace(objects, view, listedViews);
     };
   }

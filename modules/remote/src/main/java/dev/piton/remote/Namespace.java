@@ -14,13 +14,22 @@ interface Namespace {
   String HEAD = "HEAD";
   String MAIN = "refs/heads/main";
 
-  /** A ref. {@code id} is null for the HEAD of an empty repository. */
-  record Ref(String name, @Nullable GitId id) {}
+  /**
+   * A ref.
+   *
+   * @param id null for the HEAD of an empty repository
+   * @param peeledId the commit of an annotated tag
+   */
+  record Ref(String name, @Nullable GitId id, @Nullable GitId peeledId) {
+    Ref(String name, @Nullable GitId id) {
+      this(name, id, null);
+    }
+  }
 
   /**
    * What a fetch selects.
    *
-   * @param otherObjects the trees and blobs that the client named
+   * @param otherObjects the trees, blobs and tags that the client named
    */
   record Wants(
       List<CommitNode> commits,
@@ -36,6 +45,11 @@ interface Namespace {
 
   /** Returns enough of the client's {@code haves} for a small pack; all known ones if asked. */
   List<CommitNode> findHaves(List<GitId> haves, boolean findsAll);
+
+  /** Returns annotated tags of {@code commits}. It needs no store, and so may miss some. */
+  default List<GitObject> findTags(List<CommitNode> commits) {
+    return List.of();
+  }
 
   /** Returns every one of {@code ids} that is a commit here. */
   List<CommitNode> findCommits(List<GitId> ids);

@@ -1,12 +1,16 @@
 package dev.piton.remote;
 
 import dev.piton.api.Caller;
+import dev.piton.api.RefName;
+import dev.piton.api.RefService;
+import dev.piton.api.Repository;
 import dev.piton.api.RequestContext;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
 import dev.piton.model.git.GitId;
 import dev.piton.remote.pack.GitObjects;
 import dev.piton.remote.push.Push;
+import dev.piton.remote.push.PushedRefs;
 import dev.piton.remote.push.PushedStack;
 import dev.piton.remote.push.ReceivedPack;
 import dev.piton.remote.wire.PacketReader;
@@ -20,10 +24,11 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The push side of gitprotocol-pack(5), which has no v2. It serves one request. */
 record ReceivePack(GitObjects objects, PushedStack.BaseFinder bases, Caller caller) {
-  private static final String REVIEW_REF = "refs/for/main";
+  private static final String REVIEW_PREFIX = "refs/for/";
   private static final String SIDE_BAND = "side-band-64k";
   private static final String REPORT_STATUS = "report-status";
 
@@ -38,10 +43,11 @@ record ReceivePack(GitObjects objects, PushedStack.BaseFinder bases, Caller call
           GitRemote.AGENT);
 
   /**
-   * Lists no ref, since Git refuses to push to an advertised main that has moved. It leaves out of
-   * its pack what those of {@code haves} reach that it has too.
+   * Lists only the tags, since Git refuses to push to an advertised branch that has moved. It
+   * leaves out of its pack what those of {@code haves} reach that it has too.
    */
-  static void writeAdvertisement(List<GitId> haves, PacketWriter writer) throws IOException {
+  static void writeAdvertisement(List<GitId> haves, List<Namespace.Ref> refs, PacketWriter writer)
+      throws IOException {
     writer.writeLine("# service=" + GitRemote.RECEIVE_PACK);
     writer.writeFlush();
     String suffix = "\0" + CAPABILITIES;
@@ -49,7 +55,12 @@ record ReceivePack(GitObjects objects, PushedStack.BaseFinder bases, Caller call
       writer.writeLine(id + " .have" + suffix);
       suffix = "";
     }
-    if (haves.isEmpty()) {
+    for (Namespace.Ref ref : refs) {
+      boolean isTag = ref.name().startsWith(RefName.Kind.TAG.getGitPrefix());
+      writer.writeLine(ref.id() + " " + (isTag ? ref.name() : ".have") + suffix);
+      suffix = "";
+    }
+    if (!suffix.isEmpty()) {
       writer.writeLine(GitId.ZERO + " capabilities^{}" + suffix);
     }
     writer.writeFlush();
@@ -67,16 +78,14 @@ record ReceivePack(GitObjects objects, PushedStack.BaseFinder bases, Caller call
     request
         .updates()
         .forEach((ref, id) -> {
-          if (!ref.equals(REVIEW_REF) && !ref.equals(Namespace.MAIN)) {
-            refusals.put(
-                ref,
-                PitonException.invalidRequest(
-                    "push to %s to create drafts, or to %s to land; no other ref can be pushed"
-                        .formatted(REVIEW_REF, Namespace.MAIN)));
-          } else if (id.equals(GitId.ZERO)) {
-            refusals.put(ref, PitonException.invalidRequest("a ref cannot be deleted"));
-          } else {
+          try {
+            parseTarget(ref);
+            if (id.equals(GitId.ZERO)) {
+              throw PitonException.invalidRequest("a ref cannot be deleted");
+            }
             updates.put(ref, id);
+          } catch (PitonException e) {
+            refusals.put(ref, e);
           }
         });
     List<String> messages = new ArrayList<>();
@@ -104,8 +113,43 @@ record ReceivePack(GitObjects objects, PushedStack.BaseFinder bases, Caller call
 
   private List<String> updateRef(String ref, GitId id, ReceivedPack pack) {
     RequestContext.getCurrent().restartDeadline();
-    Push push = new Push(objects, caller, pack, PushedStack.findStack(id, pack, bases));
-    return ref.equals(REVIEW_REF) ? push.createDrafts() : push.landCommits();
+    RefName name = parseTarget(ref);
+    boolean isReview = ref.startsWith(REVIEW_PREFIX);
+    Repository repository = objects.getRepository();
+    if (name != null
+        && !isReview
+        && (name.kind() == RefName.Kind.TAG || RefService.FIND.call(repository, name).isEmpty())) {
+      if (!(bases instanceof RepositoryBases)) {
+        throw PitonException.invalidRequest("a view cannot create " + name.describe());
+      }
+      return List.of(PushedRefs.createRef(repository, caller, name, id, pack));
+    }
+    Push push =
+        new Push(
+            objects,
+            caller,
+            pack,
+            PushedStack.findStack(id, pack, bases),
+            name == null ? null : name.name());
+    return isReview ? push.createDrafts() : push.landCommits();
+  }
+
+  /** Returns the tag or the branch that {@code ref} is for, or null for main. */
+  private static @Nullable RefName parseTarget(String ref) {
+    String target =
+        ref.startsWith(REVIEW_PREFIX)
+            ? RefName.Kind.BRANCH.getGitPrefix() + ref.substring(REVIEW_PREFIX.length())
+            : ref;
+    if (target.equals(Namespace.MAIN)) {
+      return null;
+    }
+    // The reader replaces bytes that are not UTF-8.
+    RefName name = target.contains("\ufffd") ? null : RefName.parseGitName(target);
+    if (name == null) {
+      throw PitonException.invalidRequest(
+          "push to refs/for/main to create drafts, or to refs/heads/main to land; other refs are tags and release branches, named in UTF-8");
+    }
+    return name;
   }
 
   private static PitonException explainPackError(PitonException error) {

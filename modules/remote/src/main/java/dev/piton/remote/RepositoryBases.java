@@ -9,6 +9,7 @@ import dev.piton.api.RequestContext;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
+import dev.piton.model.GitCommitId;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.git.ChangesetTrailer;
@@ -63,10 +64,31 @@ record RepositoryBases(Repository repository, GitIndex index) implements PushedS
         object = findByTrailer(commits.get(position));
       }
       if (object instanceof GitObject.Commit commit && commit.id().equals(ids.get(position))) {
-        return toBase(commit);
+        return toBase(preferMain(commit));
       }
     }
     return null;
+  }
+
+  /** Main may have imported a commit since this node cached it as that of a branch or a tag. */
+  private GitObject.Commit preferMain(GitObject.Commit commit) {
+    if (commit.isOnMain()
+        || commit.changeset() == null
+        || repository.readChangeset(commit.changeset()).description().gitCommit() == null) {
+      return commit;
+    }
+    try {
+      return index.readCommit(repository.resolveGitCommit(new GitCommitId(commit.id().toString())))
+                  instanceof GitObject.Commit onMain
+              && onMain.id().equals(commit.id())
+          ? onMain
+          : commit;
+    } catch (PitonException e) {
+      if (e.getCode() != ErrorCode.NOT_FOUND) {
+        throw e;
+      }
+      return commit;
+    }
   }
 
   /** A store knows the id of a draft only once it has derived it. */

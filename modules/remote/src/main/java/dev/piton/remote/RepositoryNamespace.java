@@ -9,9 +9,13 @@ import dev.piton.api.Tip;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.GitCommitId;
+import dev.piton.model.MemoryLimitException;
 import dev.piton.model.PathSelection;
 import dev.piton.model.PitonException;
+import dev.piton.model.Utf8;
 import dev.piton.model.git.GitId;
+import dev.piton.model.git.GitTag;
+import dev.piton.model.git.GitType;
 import dev.piton.remote.pack.CommitNode;
 import dev.piton.remote.pack.GitObjects;
 import dev.piton.remote.pack.TreeRef;
@@ -19,13 +23,16 @@ import dev.piton.remote.wire.FetchRequest;
 import dev.piton.remote.wire.ObjectFilter;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The real commits, at the plain URL or with a hint. */
@@ -38,8 +45,14 @@ final class RepositoryNamespace implements Namespace {
   private final GitIndex index;
   private final @Nullable PathSelection hint;
   private final TreeRequests treeRequests;
+  private final ListedRefs listedRefs;
 
-  RepositoryNamespace(GitObjects objects, @Nullable PathSelection hint, TreeRequests treeRequests) {
+  RepositoryNamespace(
+      GitObjects objects,
+      @Nullable PathSelection hint,
+      TreeRequests treeRequests,
+      ListedRefs listedRefs) {
+    this.listedRefs = listedRefs;
     this.objects = objects;
     this.repository = objects.getRepository();
     this.index = objects.getIndex();
@@ -50,12 +63,17 @@ final class RepositoryNamespace implements Namespace {
   /** Reads main only if it is listed. A draft is listed only for a prefix that names it whole. */
   @Override
   public List<Ref> listRefs(List<String> prefixes) {
+    Future<List<dev.piton.api.Ref>> namedRefs = listedRefs.startRead(prefixes);
     List<Ref> refs = new ArrayList<>();
     if (Namespace.isListed(HEAD, prefixes) || Namespace.isListed(MAIN, prefixes)) {
       Optional<GitId> id =
           RequestContext.getCurrent().computeWithMemory(() -> Optional.ofNullable(readMainId()));
       refs.addAll(Namespace.listMainRefs(id.orElse(null), prefixes));
     }
+    refs.addAll(
+        RequestContext.getCurrent()
+            .computeWithMemory(() -> listedRefs.finishRead(namedRefs, prefixes)));
+    refs.sort(Comparator.comparing(Ref::name, Utf8.ORDER));
     for (String prefix : prefixes.stream().distinct().toList()) {
       Matcher draft = DRAFT_REF.matcher(prefix);
       GitId id = draft.matches() ? findDraft(ChangesetId.parse(draft.group(1))) : null;
@@ -102,7 +120,7 @@ final class RepositoryNamespace implements Namespace {
     RequestContext.getCurrent().addParsedBytes((long) WANT_HEAP_BYTES * ids.size());
     List<CommitNode> commits = new ArrayList<>();
     List<GitObject> others = new ArrayList<>();
-    for (GitObject found : index.findAllObjects(ids, GitIndex.Absence.NO_OBJECT)) {
+    for (GitObject found : peelTags(index.findAllObjects(ids, GitIndex.Absence.NO_OBJECT))) {
       GitObject object = found instanceof GitObject.Missing ? awaitImported(found.id()) : found;
       if (object instanceof GitObject.Commit commit) {
         RequestContext.getCurrent().addParsedBytes(commit.getHeldBytes());
@@ -116,6 +134,37 @@ final class RepositoryNamespace implements Namespace {
       widenTreeWant(request, others);
     }
     return new Wants(commits, others, filter, filter.equals(ObjectFilter.NONE) ? null : hint);
+  }
+
+  /** Adds the commit of each annotated tag. */
+  private List<GitObject> peelTags(List<GitObject> wants) {
+    Set<GitId> commits = new LinkedHashSet<>();
+    for (GitObject want : wants) {
+      if (want instanceof GitObject.Inline tag && tag.type() == GitType.TAG) {
+        commits.add(GitTag.parse(tag.content()).commit());
+      }
+    }
+    wants.forEach(want -> commits.remove(want.id()));
+    return Stream.concat(
+            wants.stream(),
+            index.findAllObjects(List.copyOf(commits), GitIndex.Absence.NO_OBJECT).stream())
+        .toList();
+  }
+
+  @Override
+  public List<GitObject> findTags(List<CommitNode> commits) {
+    try {
+      return index.findAllObjects(listedRefs.findTags(commits), GitIndex.Absence.UNCERTAIN).stream()
+          .filter(GitObject.Inline.class::isInstance)
+          .toList();
+    } catch (PitonException e) {
+      if (!e.getCode().isTransient() || e instanceof MemoryLimitException) {
+        throw e;
+      }
+      // A fetch asks for the missing tags afterwards.
+      RequestContext.getCurrent().restartDeadline();
+      return List.of();
+    }
   }
 
   /** An id without content is unknown, unless a changeset was imported from it. */

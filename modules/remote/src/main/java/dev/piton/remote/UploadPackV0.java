@@ -14,7 +14,7 @@ record UploadPackV0(GitObjects objects, Namespace namespace, RemoteResponse resp
   private static final String CAPABILITIES =
       String.join(
           " ",
-          "multi_ack_detailed no-done side-band-64k no-progress shallow deepen-since deepen-not",
+          "multi_ack_detailed no-done side-band-64k no-progress include-tag shallow deepen-since deepen-not",
           "deepen-relative allow-tip-sha1-in-want allow-reachable-sha1-in-want filter",
           "symref=HEAD:" + Namespace.MAIN,
           GitRemote.OBJECT_FORMAT,
@@ -28,6 +28,9 @@ record UploadPackV0(GitObjects objects, Namespace namespace, RemoteResponse resp
       if (ref.id() != null) {
         writer.writeLine(ref.id() + " " + ref.name() + suffix);
         suffix = "";
+      }
+      if (ref.peeledId() != null) {
+        writer.writeLine(ref.peeledId() + " " + ref.name() + "^{}");
       }
     }
     if (!suffix.isEmpty()) {
@@ -53,7 +56,7 @@ record UploadPackV0(GitObjects objects, Namespace namespace, RemoteResponse resp
     List<GitId> common = fetch.listCommonCommits();
     boolean isDetailed = request.hasOption("multi_ack_detailed");
     boolean sendsPack =
-        request.isDone() || (isDetailed && request.hasOption("no-done") && !common.isEmpty());
+        request.isDone() || (isDetailed && request.hasOption("no-done") && fetch.isReady());
     if (sendsPack && !fetch.selectCommits().getNewShallows().isEmpty() && !request.isDeepening()) {
       throw PitonException.invalidRequest(
           "main was imported from a shallow clone, so a fetch needs protocol v2 or a depth");
@@ -67,7 +70,9 @@ record UploadPackV0(GitObjects objects, Namespace namespace, RemoteResponse resp
         writer.writeLine("ACK " + id + " common");
       }
       if (!request.isDone()) {
-        writer.writeLine("ACK " + common.getLast() + " ready");
+        if (fetch.isReady()) {
+          writer.writeLine("ACK " + common.getLast() + " ready");
+        }
         writer.writeLine("NAK");
       }
       if (sendsPack) {

@@ -60,11 +60,13 @@ record UploadPackV2(GitObjects objects, Namespace namespace, RemoteResponse resp
     List<String> prefixes = new ArrayList<>();
     boolean hasSymrefs = false;
     boolean hasUnborn = false;
+    boolean isPeeled = false;
     for (String line = hasArguments ? reader.readLine() : null;
         line != null;
         line = reader.readLine()) {
       hasSymrefs |= line.equals("symrefs");
       hasUnborn |= line.equals("unborn");
+      isPeeled |= line.equals("peel");
       if (line.startsWith("ref-prefix ")) {
         prefixes.add(line.substring("ref-prefix ".length()));
         Limits.checkLimit("ref-prefix count", prefixes.size(), MAX_PREFIX_COUNT);
@@ -80,7 +82,8 @@ record UploadPackV2(GitObjects objects, Namespace namespace, RemoteResponse resp
             .writeLine(
                 (ref.id() == null ? "unborn " : ref.id() + " ")
                     + ref.name()
-                    + (hasTarget ? " symref-target:" + Namespace.MAIN : ""));
+                    + (hasTarget ? " symref-target:" + Namespace.MAIN : "")
+                    + (isPeeled && ref.peeledId() != null ? " peeled:" + ref.peeledId() : ""));
       }
     }
     response.getWriter().writeFlush();
@@ -102,7 +105,7 @@ record UploadPackV2(GitObjects objects, Namespace namespace, RemoteResponse resp
       for (GitId id : common) {
         writer.writeLine("ACK " + id);
       }
-      if (common.isEmpty() || waitsForDone) {
+      if (!fetch.isReady() || waitsForDone) {
         writer.writeFlush();
         return;
       }

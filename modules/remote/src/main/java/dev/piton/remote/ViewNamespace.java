@@ -109,7 +109,7 @@ final class ViewNamespace implements Namespace, PushedStack.BaseFinder {
     if (changeset.equals(Changeset.GENESIS_ID)) {
       throw PitonException.notFound("main is empty, so it has no view");
     }
-    if (repository.readChangeset(changeset).isDraft()) {
+    if (!repository.readChangeset(changeset).isOnMain()) {
       // Derives its id lists now. For those of main, a store waits by itself.
       objects.getIndex().readCommit(changeset);
     }

@@ -254,8 +254,9 @@ class PushTest extends RemoteFixture {
     assertRefused("-f HEAD~:refs/heads/main", "never moves back");
     assertThat(push(LAND)).contains("Nothing to land");
     commitFile("one", "1", "One\n");
-    assertRefused("HEAD:refs/heads/topic", "no other ref");
-    assertRefused("HEAD:refs/tags/v1", "no other ref");
+    assertRefused("HEAD:refs/heads/topic", "only at a commit that has landed");
+    assertRefused("HEAD:refs/tags/v1", "only at a commit that has landed");
+    assertRefused("HEAD:refs/notes/topic", "other refs are tags");
     assertRefused("HEAD^{tree}:refs/for/main", "not a commit of main");
     String merge = runGit("-C a commit-tree -m Merge -p HEAD -p HEAD~2 HEAD~^{tree}");
     assertRefused(merge + ":refs/for/main", "is a merge");

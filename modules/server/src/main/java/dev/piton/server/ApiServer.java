@@ -12,6 +12,7 @@ import dev.piton.server.endpoint.NodeEndpoints;
 import dev.piton.server.endpoint.NodeStatus;
 import dev.piton.server.endpoint.QueryEndpoints;
 import dev.piton.server.endpoint.ReadEndpoints;
+import dev.piton.server.endpoint.RefEndpoints;
 import dev.piton.server.endpoint.RpcEndpoints;
 import dev.piton.server.endpoint.WatchEndpoint;
 import dev.piton.server.endpoint.WriteEndpoints;
@@ -141,6 +142,7 @@ final class ApiServer implements AutoCloseable {
             new QueryEndpoints(repository, queries).getRoutes(),
             new WatchEndpoint(repository, queries, backend.getHistory()).getRoutes(),
             new WriteEndpoints(repository).getRoutes(),
+            new RefEndpoints(repository).getRoutes(),
             new GitEndpoints(repository).getRoutes(),
             new RpcEndpoints(repository, backend.getFeedSource()).getRoutes(),
             new NodeEndpoints(

@@ -119,6 +119,8 @@ class OpenApiTest {
             .asString();
     checkCall("POST", "/v1/rebase", Map.of("draft", draft), 200);
     checkCall("POST", "/v1/revert", Map.of("changeset", landed.get("changeset")), 200);
+    checkCall("POST", "/v1/cherry-pick", Map.of("changeset", draft, "onto", "main"), 200);
+    checkCall("POST", "/v1/refs", Map.of("kind", "tag", "name", "v1"), 200);
     FetchProtocol.Request fetch =
         new FetchProtocol.Request(List.of(new Want.Single(tip.root())), 0);
     checkCall("POST", "/v1/fetch", FetchProtocol.Request.CODEC.encode(fetch), 200);
@@ -133,6 +135,7 @@ class OpenApiTest {
             "/v1/show",
             "/v1/show?rev=" + draft,
             "/v1/log",
+            "/v1/refs",
             "/v1/drafts?limit=1",
             "/v1/drafts/paths?draft=" + draft,
             "/v1/log?path=c&follow=true&files=true&rev=" + draft,

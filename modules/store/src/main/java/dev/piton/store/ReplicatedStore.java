@@ -126,6 +126,8 @@ final class ReplicatedStore implements Store {
     KeyLookupHandlers.addHandlers(services.getRegistry(), storage, logClient);
     new PolicyWriter(storage, logClient).addHandlers(services.getRegistry());
     PolicyService.addFollowerHandlers(services.getRegistry(), machine.getPolicies());
+    RefReads.addHandlers(services.getRegistry(), storage.getRefs(), logClient);
+
     services
         .getRegistry()
         .addHandler(
@@ -139,6 +141,7 @@ final class ReplicatedStore implements Store {
     gitReplica.addHandlers(services.getRegistry());
     gitIndex = new ReplicaGitIndex(replica, gitReplica);
     gitIndex.addHandlers(services.getRegistry());
+    lander.addHandlers(services.getRegistry(), gitIndex);
     services.getRegistry().addHandler(ChangeRecord.READ, (_, ids) -> drafts.readChanges(ids));
     packs =
         new StorePacks(

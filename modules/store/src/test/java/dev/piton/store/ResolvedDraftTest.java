@@ -441,7 +441,7 @@ class ResolvedDraftTest extends ClusterTestBase {
                 .rebaseDraft(
                     QUEUE,
                     draft,
-                    onto,
+                    new Revision.Id(onto),
                     Resolution.ofEdits(null, List.of(writeText("f", "other"))),
                     List.of(RepositoryPath.of("lib")),
                     AuthorRights.DEFAULT))
@@ -654,7 +654,12 @@ class ResolvedDraftTest extends ClusterTestBase {
   private ChangesetId rebaseNotAsAuthor(ChangesetId draft, ChangesetId onto) {
     return new DraftRewriter(store)
         .rebaseDraft(
-            ADMIN, draft, onto, Resolution.ofEdits(null, List.of()), List.of(), AuthorRights.NONE);
+            ADMIN,
+            draft,
+            new Revision.Id(onto),
+            Resolution.ofEdits(null, List.of()),
+            List.of(),
+            AuthorRights.NONE);
   }
 
   private ChangesetId restoreDraft(ChangesetId draft, ChangesetId onto, FileEdit... resolutions) {
@@ -662,7 +667,7 @@ class ResolvedDraftTest extends ClusterTestBase {
         .rebaseDraft(
             ADMIN,
             draft,
-            onto,
+            new Revision.Id(onto),
             Resolution.ofEdits(null, List.of(resolutions)),
             List.of(),
             AuthorRights.RESTORE);

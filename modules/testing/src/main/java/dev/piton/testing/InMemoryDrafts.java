@@ -230,7 +230,7 @@ final class InMemoryDrafts implements DraftService {
           draft -> draft.equals(each.source()) || readBaseSequence(draft) < each.baseSequence());
       DraftStatus status = readStatus(each.source());
       if (status.openDraft() == null
-          && status.landings().stream().allMatch(land -> land.sequence() <= each.baseSequence())
+          && status.landings().stream().allMatch(land -> land.position() <= each.baseSequence())
           && droppedChanges.add(status.change())) {
         drops.add(status.change());
       }
@@ -248,7 +248,7 @@ final class InMemoryDrafts implements DraftService {
 
   private boolean hasLandedAfterBase(ChangesetId draft) {
     return readStatus(draft).landings().stream()
-        .anyMatch(landing -> landing.sequence() > readBaseSequence(draft));
+        .anyMatch(landing -> landing.position() > readBaseSequence(draft));
   }
 
   private long readBaseSequence(ChangesetId draft) {

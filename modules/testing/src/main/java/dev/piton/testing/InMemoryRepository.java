@@ -20,6 +20,8 @@ import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.api.Lineage;
 import dev.piton.api.MainRequest;
+import dev.piton.api.RefName;
+import dev.piton.api.RefService;
 import dev.piton.api.Repository;
 import dev.piton.api.Scope;
 import dev.piton.api.ServiceCall;
@@ -106,6 +108,7 @@ public class InMemoryRepository implements Repository, FeedSource {
     services.addHandler(ChangeRecord.READ, (_, ids) -> drafts.readChanges(ids));
     services.addHandler(KeyLookups.FIND_DRAFT, drafts::findDraft);
     services.addHandler(KeyLookups.FIND_LAND, this::findLand);
+    new InMemoryRefs().addHandlers(services);
   }
 
   /** Lands {@code files} on the tip, which must succeed. */
@@ -303,6 +306,8 @@ public class InMemoryRepository implements Repository, FeedSource {
                       .allMatch(status -> status.state() == DraftState.OPEN)
                   ? landDraft(caller, land)
                   : new LandResult.Conflict(List.of());
+          case LandRequest.OnBranch land ->
+              throw RefService.createAbsenceError(RefName.ofBranch(land.branch()));
           case LandRequest.OfImport land ->
               land.expectedTip().equals(getTip().changeset())
                   ? appendCommits(land.commits())

@@ -534,7 +534,7 @@ public final class Workspace implements AutoCloseable {
     Set<RepositoryPath> unresolvedPaths = new TreeSet<>(state.unresolvedPaths());
     unresolvedPaths.addAll(files.keptPaths());
     unresolvedPaths.addAll(files.replaceablePaths());
-    Base base = new Base(target, getRepository().readChangeset(target).sequence());
+    Base base = state.base().moveTo(target, getRepository().readChangeset(target), revision);
     // No index has the new generation, so the scan lists the target's.
     writeState(
         WorkspaceState.of(base, state.paths(), WorkspaceState.createGeneration())

@@ -41,15 +41,15 @@ public final class CommitDerivation {
   }
 
   /**
-   * Derives a changeset that is a draft, with the drafts below it, and flushes. Returns 0 if it
-   * then has its commit, and otherwise the sequence that must be derived first.
+   * Derives a changeset that is off main, with those below it, and flushes. Returns 0 if it then
+   * has its commit, and otherwise the sequence that must be derived first.
    */
   public long deriveDraft(ChangesetId draft) {
     Deque<ChangesetId> stack = new ArrayDeque<>();
     for (ChangesetId id = draft;
         !id.equals(Changeset.GENESIS_ID) && records.findCommit(id) == null; ) {
       Changeset changeset = repository.readChangeset(id);
-      if (!changeset.isDraft()) {
+      if (changeset.isOnMain()) {
         return changeset.getLandedSequence();
       }
       stack.push(id);
@@ -85,7 +85,7 @@ public final class CommitDerivation {
     }
     GitArchive.Anchor anchor = records.findAnchor();
     boolean isOffMain =
-        changeset.isDraft()
+        !changeset.isOnMain()
             || (anchor != null
                 && changeset.getLandedSequence() < anchor.getLastSequence()
                 && anchored == null

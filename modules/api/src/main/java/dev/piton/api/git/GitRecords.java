@@ -10,6 +10,7 @@ import dev.piton.model.ObjectId;
 import dev.piton.model.TreeId;
 import dev.piton.model.git.GitId;
 import dev.piton.model.git.GitIdList;
+import dev.piton.model.git.GitType;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -90,6 +91,16 @@ public final class GitRecords {
     sink.accept(encodeKey('A', entry.id().toBytes()), Encoder.encodeAll(entry::writeTo));
   }
 
+  /** Passes the replicated record of an annotated tag's object to {@code sink}. */
+  public static void encodeAnnotation(GitId id, byte[] content, BiConsumer<byte[], byte[]> sink) {
+    sink.accept(encodeKey('T', id.toBytes()), content);
+  }
+
+  public GitObject.@Nullable Inline findAnnotation(GitId id) {
+    byte[] content = table.readValue(encodeKey('T', id.toBytes()));
+    return content == null ? null : new GitObject.Inline(id, GitType.TAG, content);
+  }
+
   private static void encodeReference(BlobRef blob, BiConsumer<byte[], byte[]> sink) {
     sink.accept(encodeKey('K', blob.id().toKey()), NO_BYTES);
   }
@@ -151,13 +162,19 @@ public final class GitRecords {
   }
 
   @Nullable ChangesetId findChangeset(GitId commit) {
-    return findValue(encodeKey('r', generation, commit.toBytes()), Decoder::readChangesetId);
+    ChangesetId changeset =
+        findValue(encodeKey('r', generation, commit.toBytes()), Decoder::readChangesetId);
+    return changeset != null
+        ? changeset
+        : findValue(encodeKey('q', generation, commit.toBytes()), Decoder::readChangesetId);
   }
 
   /** Only {@link #findCommit} states that the commit is complete, so its record is the last. */
   void addCommit(ChangesetId changeset, Commit commit) {
+    // Main may import a commit that a branch or a tag has imported too, and takes precedence.
+    boolean isSecondary = commit.isOriginal() && commit.mainSequence() == GitObject.Commit.OFF_MAIN;
     addValue(
-        encodeKey('r', generation, commit.id().toBytes()),
+        encodeKey(isSecondary ? 'q' : 'r', generation, commit.id().toBytes()),
         encoder -> encoder.writeDigest(changeset.digest()));
     addValue(
         encodeKey('c', generation, changeset.digest().toBytes()),

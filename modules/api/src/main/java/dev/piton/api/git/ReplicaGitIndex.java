@@ -105,6 +105,12 @@ public final class ReplicaGitIndex implements GitIndex {
   }
 
   @Override
+  public List<GitId> readCommitIds(List<ChangesetId> changesets) {
+    ensureSealed();
+    return changesets.stream().map(changeset -> awaitCommit(changeset).id()).toList();
+  }
+
+  @Override
   public List<GitObject> readCommits(long last, int count) {
     ensureSealed();
     repository.resolveSequence(last);
@@ -200,7 +206,8 @@ public final class ReplicaGitIndex implements GitIndex {
     }
     GitArchive.Entry entry = records.findArchived(id);
     if (entry == null) {
-      return new GitObject.Missing(id);
+      return Objects.<GitObject>requireNonNullElse(
+          records.findAnnotation(id), new GitObject.Missing(id));
     }
     if (entry.type() != GitType.COMMIT) {
       return new GitObject.Stored(id, entry.type(), entry.content());
@@ -226,13 +233,16 @@ public final class ReplicaGitIndex implements GitIndex {
     if (entry == null && !GitId.compute(GitType.COMMIT, content).equals(commit.id())) {
       return new GitObject.Missing(commit.id());
     }
+    long mergeSequence =
+        entry != null && changeset.isOnBranch() ? entry.mainSequence() : GitObject.Commit.OFF_MAIN;
     return new GitObject.Commit(
         commit.id(),
         content,
-        commit.mainSequence(),
+        Math.min(mergeSequence, commit.mainSequence()),
         id,
         GitCommitHeader.parse(content).tree().equals(commit.tree()) ? changeset.root() : null,
-        entry != null && entry.isShallow());
+        entry != null && entry.isShallow(),
+        mergeSequence != GitObject.Commit.OFF_MAIN);
   }
 
   private Optional<GitId> findExactCommit(ChangesetId changeset) {

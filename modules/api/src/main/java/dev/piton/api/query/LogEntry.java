@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A changeset in a log or a watch.
  *
- * @param sequence null for a draft
+ * @param sequence null for a draft, and on a release branch
+ * @param onBranch whether it has landed on a release branch
  * @param proposer the authenticated subject that started the change. Null if a release before 0.7.0
  *     did not record it, and no store provided it in time
  * @param files null unless {@link LogOptions#includesFiles} was set
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public record LogEntry(
     ChangesetId changeset,
     @Nullable Long sequence,
+    boolean onBranch,
     String author,
     @Nullable String proposer,
     OffsetDateTime time,
@@ -27,15 +29,16 @@ public record LogEntry(
   public LogEntry(
       ChangesetId changeset,
       @Nullable Long sequence,
+      boolean onBranch,
       String author,
       @Nullable String proposer,
       OffsetDateTime time,
       String message) {
-    this(changeset, sequence, author, proposer, time, message, null, null);
+    this(changeset, sequence, onBranch, author, proposer, time, message, null, null);
   }
 
   public LogEntry withFiles(List<DiffPage.File> newFiles, @Nullable String newFilesNext) {
     return new LogEntry(
-        changeset, sequence, author, proposer, time, message, newFiles, newFilesNext);
+        changeset, sequence, onBranch, author, proposer, time, message, newFiles, newFilesNext);
   }
 }

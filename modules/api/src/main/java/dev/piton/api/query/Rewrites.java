@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 public interface Rewrites {
   /**
    * Reapplies {@code draft} and the drafts below it onto {@code onto}, and returns the new top
-   * draft. Drafts that {@code onto} contains are dropped.
+   * draft. Drafts that {@code onto} contains are dropped. A draft for a release branch stays one,
+   * unless {@code onto} names another branch.
    *
    * @param resolutions for each conflicting draft so far, its file at each conflicting path, and
    *     any file to add. With these, {@code onto} is the id in the {@link ConflictException}
@@ -40,7 +41,7 @@ public interface Rewrites {
 
   /** Resolutions fit one changeset, so they are INVALID_REQUEST unless {@code onto} is an id. */
   static void checkPinned(Revision onto) {
-    if (!(onto instanceof Revision.Id)) {
+    if (!(onto instanceof Revision.Id) && (onto.findBranch() == null || onto.isMoving())) {
       throw PitonException.invalidRequest(
           "resolutions need the changeset id from the conflict's onto, not onto=" + onto);
     }
@@ -54,4 +55,14 @@ public interface Rewrites {
    */
   ChangesetId revertChangeset(
       Caller caller, ChangesetId changeset, Revision onto, @Nullable String author);
+
+  /**
+   * Returns a new draft on {@code onto} with the edits, the author and the message of {@code
+   * changeset}, which may be anywhere.
+   *
+   * @param resolutions the file at each conflicting path; they need a pinned {@code onto}
+   * @throws ConflictException for a conflict without a resolution
+   */
+  ChangesetId cherryPickChangeset(
+      Caller caller, ChangesetId changeset, Revision onto, List<FileEdit> resolutions);
 }

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A changeset's header and one page of the files that it touched.
  *
+ * @param onBranch whether it has landed on a release branch
+ * @param branch the release branch on which it landed, or for which it is a draft
  * @param root the id of the root tree
  * @param subject the authenticated subject that created the changeset
  * @param proposer the authenticated subject that started the change. Null if a release before 0.7.0
@@ -25,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 public record ShowPage(
     ChangesetId changeset,
     @Nullable Long sequence,
+    boolean onBranch,
+    @Nullable String branch,
     @Nullable ChangesetId parent,
     String root,
     String author,

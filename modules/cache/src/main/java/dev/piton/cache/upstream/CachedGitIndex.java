@@ -18,6 +18,7 @@ public final class CachedGitIndex implements GitIndex {
 
   private final Upstream upstream;
   private final BatchResultCache<ChangesetId, GitObject> commitsByChangeset;
+  private final BatchResultCache<ChangesetId, GitId> commitIds;
   private final BatchResultCache<Long, GitObject> commitsBySequence;
   private final BatchResultCache<GitId, GitObject> objects;
   private final BatchResultCache<TreeId, GitIdList> idLists;
@@ -26,6 +27,7 @@ public final class CachedGitIndex implements GitIndex {
   public CachedGitIndex(Upstream upstream, long memoryBytes) {
     this.upstream = upstream;
     commitsByChangeset = createObjectCache(memoryBytes / 128);
+    commitIds = new BatchResultCache<>(memoryBytes / 32, _ -> LIST_HEAP_BYTES, _ -> true);
     commitsBySequence = createObjectCache(memoryBytes / 32);
     objects = createObjectCache(memoryBytes / 16);
     idLists =
@@ -46,6 +48,13 @@ public final class CachedGitIndex implements GitIndex {
         .getResults(
             List.of(changeset), _ -> loadObjects(index -> List.of(index.readCommit(changeset))))
         .getFirst();
+  }
+
+  @Override
+  public List<GitId> readCommitIds(List<ChangesetId> changesets) {
+    return commitIds.getResults(
+        changesets,
+        misses -> upstream.runLookup(source -> source.getGitIndex().readCommitIds(misses)));
   }
 
   @Override
@@ -84,7 +93,7 @@ public final class CachedGitIndex implements GitIndex {
 
   /** Drops every result. */
   public void evictMemory() {
-    List.of(commitsByChangeset, commitsBySequence, objects, idLists)
+    List.of(commitIds, commitsByChangeset, commitsBySequence, objects, idLists)
         .forEach(BatchResultCache::clear);
   }
 

@@ -23,10 +23,13 @@ import dev.piton.cli.read.ListCommand;
 import dev.piton.cli.read.LogCommand;
 import dev.piton.cli.read.ShowCommand;
 import dev.piton.cli.read.WatchCommand;
+import dev.piton.cli.refs.CreateRefCommand;
+import dev.piton.cli.refs.RefsCommand;
 import dev.piton.cli.review.AbandonCommand;
 import dev.piton.cli.review.DraftsCommand;
 import dev.piton.cli.workspace.AddCommand;
 import dev.piton.cli.workspace.CheckoutCommand;
+import dev.piton.cli.workspace.CherryPickCommand;
 import dev.piton.cli.workspace.CommitCommand;
 import dev.piton.cli.workspace.DiffCommand;
 import dev.piton.cli.workspace.DiscardCommand;
@@ -77,6 +80,13 @@ final class CommandRegistry {
     FACTORIES.put("update", () -> new UpdateCommand());
     FACTORIES.put("rebase", () -> new RebaseCommand());
     FACTORIES.put("revert", () -> new RevertCommand());
+
+    FACTORIES.put("cherry-pick", () -> new CherryPickCommand());
+
+    // Tags and release branches
+    FACTORIES.put("refs", () -> new RefsCommand());
+    FACTORIES.put("tag", () -> new CreateRefCommand.Tag());
+    FACTORIES.put("branch", () -> new CreateRefCommand.Branch());
 
     // Review
     FACTORIES.put("drafts", () -> new DraftsCommand());

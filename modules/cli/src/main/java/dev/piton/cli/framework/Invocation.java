@@ -11,6 +11,7 @@ import dev.piton.workspace.files.SystemCalls;
 import dev.piton.workspace.mount.Mounter;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -34,6 +35,8 @@ public final class Invocation implements AutoCloseable {
   private final Path home;
   private final @Nullable ClientPool clients;
   private final @Nullable HostedJob job;
+  private final Map<Revision, ChangesetId> tips = new HashMap<>();
+  private boolean isResumed;
   private final Set<String> printedWarnings = ConcurrentHashMap.newKeySet();
   private ClientPool.@Nullable Lease lease;
   private volatile Consumer<ChangesetId> publicationListener = _ -> {};
@@ -178,13 +181,15 @@ public final class Invocation implements AutoCloseable {
     }
   }
 
-  /** Replaces main with the changeset that an earlier attempt of this checkout began to publish. */
+  /**
+   * Replaces a tip with the changeset that an earlier attempt of this checkout began to publish.
+   */
   public Revision getCheckoutRevision(Revision revision) {
     ChangesetId pinned =
         job != null
             ? job.findPinnedMain()
             : getVariable("PITON_PINNED_MAIN").map(ChangesetId::parse).orElse(null);
-    return pinned != null && revision instanceof Revision.Main ? new Revision.Id(pinned) : revision;
+    return pinned != null && revision.isMoving() ? revision.pinTo(pinned) : revision;
   }
 
   public boolean isHosted() {
@@ -202,7 +207,7 @@ public final class Invocation implements AutoCloseable {
   /**
    * A host may drop a job that stalls, which then repeats its command and skips what it has
    * printed. So a command that prints more than a line passes each of its revisions through here,
-   * and main is the same changeset each time.
+   * and a tip is the same changeset each time. The job keeps only its first tip.
    */
   public Revision pinRevision(Revision revision) {
     return pinRevision(revision, () -> revision.resolveId(getRepository()));
@@ -214,15 +219,36 @@ public final class Invocation implements AutoCloseable {
       return revision;
     }
     ChangesetId changeset =
-        revision instanceof Revision.Main
-            ? job.findPinnedMain()
-            : revision.resolveId(getRepository());
+        revision.isMoving() ? tips.get(revision) : revision.resolveId(getRepository());
     if (changeset == null) {
-      changeset = mainReader.get();
-      job.pinMain(changeset);
+      changeset =
+          pinTip(
+              job,
+              revision instanceof Revision.Main
+                  ? mainReader
+                  : () -> revision.resolveId(getRepository()));
+      tips.put(revision, changeset);
     }
     job.recordRead(changeset);
     return new Revision.Id(changeset);
+  }
+
+  private ChangesetId pinTip(HostedJob hostedJob, Supplier<ChangesetId> reader) {
+    if (!tips.isEmpty()) {
+      if (isResumed) {
+        throw new CommandException(
+            ExitCode.ERROR,
+            "the host lost a command that reads two tips, which may have moved; repeat it");
+      }
+      return reader.get();
+    }
+    ChangesetId pinned = hostedJob.findPinnedMain();
+    isResumed = pinned != null;
+    if (pinned == null) {
+      pinned = reader.get();
+      hostedJob.pinMain(pinned);
+    }
+    return pinned;
   }
 
   /** On a host, waits for the memory to print {@code sizeBytes}. Call it at most once. */

@@ -5,10 +5,10 @@ import picocli.CommandLine.Option;
 
 /** The {@code --rev} mixin. */
 public final class RevisionOption {
-  @Option(
-      names = "--rev",
-      paramLabel = "REV",
-      description = "main (the default), a changeset id, a sequence number or git:COMMIT.")
+  public static final String FORMS =
+      "A revision is main, a changeset id, a sequence number, git:COMMIT, tag:NAME or branch:NAME.";
+
+  @Option(names = "--rev", paramLabel = "REV", description = "Default: main. " + FORMS)
   private Revision revision;
 
   RevisionOption() {

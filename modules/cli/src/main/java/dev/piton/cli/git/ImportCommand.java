@@ -13,7 +13,9 @@ import dev.piton.model.ChangesetId;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import picocli.CommandLine.Command;
@@ -25,7 +27,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "import",
     description = {
-      "Append a Git branch's first-parent history to main. Needs an admin token.",
+      "Append a Git branch's first-parent history to main, and import the tags. Needs an admin token.",
       "Run it again to resume after an interruption, or to import new commits."
     })
 public final class ImportCommand implements Subcommand {
@@ -34,6 +36,12 @@ public final class ImportCommand implements Subcommand {
 
   @Option(names = "--branch", defaultValue = "main", description = "The branch (default: main).")
   private String branch;
+
+  @Option(
+      names = "--release-branch",
+      paramLabel = "NAME",
+      description = "Also import this branch, as a release branch. Repeatable.")
+  private List<String> releaseBranches = new ArrayList<>();
 
   @Option(
       names = "--anchor",
@@ -60,9 +68,10 @@ public final class ImportCommand implements Subcommand {
     ImportProgress result;
     try (ProgressReporter reporter = invocation.startProgress()) {
       result =
-          GitImporter.importBranch(
+          GitImporter.importBranches(
               gitDirectory,
               branch,
+              releaseBranches,
               invocation.getRepository(),
               invocation.getCaller(),
               progress -> reporter.updateStatus(() -> formatProgress(progress)));

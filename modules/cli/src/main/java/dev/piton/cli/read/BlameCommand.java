@@ -11,10 +11,13 @@ import dev.piton.api.query.BlameResult;
 import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.Output;
 import dev.piton.cli.framework.TerminalText;
+import dev.piton.model.ChangesetId;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 
 @Command(
@@ -25,7 +28,7 @@ import picocli.CommandLine.Command;
 public final class BlameCommand extends FileCommand {
   private static final int MAX_AUTHOR_WIDTH = 24;
 
-  private record BlamedFile(BlameResult blame, byte[] content) {}
+  private record BlamedFile(BlameResult blame, byte[] content, Set<ChangesetId> branchChangesets) {}
 
   @Override
   public void run(Invocation invocation) {
@@ -38,7 +41,7 @@ public final class BlameCommand extends FileCommand {
     if (json.isEnabled()) {
       invocation.getStdout().printJson(file.blame());
     } else {
-      printLines(invocation.getStdout(), file.blame().ranges(), file.content());
+      printLines(invocation.getStdout(), file);
     }
   }
 
@@ -59,7 +62,14 @@ public final class BlameCommand extends FileCommand {
           },
           chunk -> requireNonNull(content.get()).put(chunk));
     }
-    return new BlamedFile(blame, requireNonNull(content.get()).array());
+    Set<ChangesetId> branchChangesets =
+        blame.ranges().stream()
+            .filter(range -> !json.isEnabled() && range.sequence() == null)
+            .map(BlameResult.Range::changeset)
+            .distinct()
+            .filter(id -> invocation.getRepository().readChangeset(id).isOnBranch())
+            .collect(Collectors.toSet());
+    return new BlamedFile(blame, requireNonNull(content.get()).array(), branchChangesets);
   }
 
   /** The bundle brings the changeset and the content, so only the blame takes a further request. */
@@ -70,9 +80,14 @@ public final class BlameCommand extends FileCommand {
             new MainRequest.Read(MainRequest.Kind.BUNDLE, List.of(path), null)));
   }
 
-  private static void printLines(Output output, List<BlameResult.Range> ranges, byte[] content) {
-    int sequenceWidth =
-        measureColumn(ranges, range -> ChangesetText.formatSequence(range.sequence()));
+  private static void printLines(Output output, BlamedFile file) {
+    List<BlameResult.Range> ranges = file.blame().ranges();
+    byte[] content = file.content();
+    Function<BlameResult.Range, String> sequenceFormatter =
+        range ->
+            ChangesetText.formatSequence(
+                range.sequence(), file.branchChangesets().contains(range.changeset()));
+    int sequenceWidth = measureColumn(ranges, sequenceFormatter);
     int authorWidth =
         Math.min(MAX_AUTHOR_WIDTH, measureColumn(ranges, BlameCommand::formatAuthorName));
     int numberWidth =
@@ -86,7 +101,7 @@ public final class BlameCommand extends FileCommand {
       String origin =
           String.format(
               originFormat,
-              ChangesetText.formatSequence(range.sequence()),
+              sequenceFormatter.apply(range),
               range.time().toLocalDate(),
               formatProposer(range),
               formatAuthorName(range));

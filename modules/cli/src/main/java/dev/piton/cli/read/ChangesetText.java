@@ -16,13 +16,14 @@ public final class ChangesetText {
 
   private ChangesetText() {}
 
-  static String formatSequence(@Nullable Long sequence) {
-    return sequence == null ? "draft" : sequence.toString();
+  static String formatSequence(@Nullable Long sequence, boolean isOnBranch) {
+    return sequence != null ? sequence.toString() : isOnBranch ? "branch" : "draft";
   }
 
   /** Prints the id, the sequence number and the message's first line. */
   static void printSummary(Output output, LogEntry entry) {
-    output.print(entry.changeset() + " " + formatSequence(entry.sequence()) + " ");
+    output.print(
+        entry.changeset() + " " + formatSequence(entry.sequence(), entry.onBranch()) + " ");
     output.printEscaped(entry.message().lines().findFirst().orElse(""), TerminalText::escapeLine);
     output.print("\n");
   }
@@ -31,7 +32,7 @@ public final class ChangesetText {
   static void printDetails(Output output, LogEntry entry, String extraFields) {
     output.print(
         formatField("changeset", entry.changeset())
-            + formatField("sequence", formatSequence(entry.sequence()))
+            + formatField("sequence", formatSequence(entry.sequence(), entry.onBranch()))
             + extraFields
             + formatField("author", entry.author())
             + formatField("proposer", "".equals(entry.proposer()) ? null : entry.proposer())

@@ -42,12 +42,14 @@ public final class ShowCommand implements Subcommand {
         new LogEntry(
             page.changeset(),
             page.sequence(),
+            page.onBranch(),
             page.author(),
             page.proposer(),
             page.time(),
             page.message());
     String extraFields =
         ChangesetText.formatField("parent", page.parent())
+            + ChangesetText.formatField("branch", page.branch())
             + ChangesetText.formatField("draft", page.draft())
             + ChangesetText.formatField(
                 "state", page.state() == null ? null : page.state().getWireName())

@@ -37,9 +37,7 @@ public final class WatchCommand implements Subcommand {
   public void run(Invocation invocation) {
     Output output = invocation.getStdout();
     Revision start =
-        after instanceof Revision.Main
-            ? new Revision.Id(after.resolveId(invocation.getRepository()))
-            : after;
+        after.isMoving() ? new Revision.Id(after.resolveId(invocation.getRepository())) : after;
     warnOfAbsentPaths(invocation);
     invocation
         .getQueries()

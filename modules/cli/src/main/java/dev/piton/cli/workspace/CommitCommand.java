@@ -64,7 +64,7 @@ public final class CommitCommand implements Subcommand {
                       ? workspace.getState().base()
                       : new Base(Drafts.commitChanges(workspace, request), null);
           Workspaces.printChangeset(invocation, json, result);
-          if (!result.equals(workspace.getState().base())) {
+          if (!result.changeset().equals(workspace.getState().base().changeset())) {
             invocation.printWarning(
                 "the workspace still cannot move to its last land, so it keeps its base and its edits");
           }

@@ -1,10 +1,12 @@
 package dev.piton.cli.workspace;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.piton.api.KeyLookups;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
+import dev.piton.api.RefName;
 import dev.piton.api.Repository;
 import dev.piton.cli.framework.CommandException;
 import dev.piton.cli.framework.ExitCode;
@@ -37,7 +39,7 @@ import tools.jackson.core.JacksonException;
 @Command(
     name = "land",
     description = {
-      "Land the workspace's drafts and local changes on main, and print the new id.",
+      "Land the workspace's drafts and local changes on main or its branch, and print the new id.",
       "After exit code 5, or a crash before the id is printed, run it again: the change lands once."
     })
 public final class LandCommand implements Subcommand {
@@ -58,12 +60,24 @@ public final class LandCommand implements Subcommand {
       description = "Land the stack as one changeset, with the message of -m.")
   private boolean isSquash;
 
+  @Option(
+      names = "--branch",
+      paramLabel = "NAME",
+      description = "Land on this release branch (default: the workspace's; with --draft, main).")
+  private @Nullable String branch;
+
   @Mixin private CommitOptions options;
   @Mixin private IdempotencyOption idempotency;
   @Mixin private JsonOption json;
 
+  /** Where the land goes, in the form for a message. */
+  private String target = "main";
+
   @Override
   public void run(Invocation invocation) {
+    if (findBranch() != null) {
+      target = RefName.ofBranch(requireNonNull(branch)).describe();
+    }
     if (isSquash && requireNonNullElse(options.getMessage(), "").isBlank()) {
       throw new CommandException(ExitCode.USAGE, "--squash needs a message (-m)");
     }
@@ -71,7 +85,7 @@ public final class LandCommand implements Subcommand {
       if (options.needsWorkspace() || (options.hasMessage() && !isSquash)) {
         throw new CommandException(
             ExitCode.USAGE,
-            "--draft lands a draft as it is, and takes only --require-unchanged, --require-open, --squash with -m, --idempotency-key and --json");
+            "--draft lands a draft as it is, and takes only --branch, --require-unchanged, --require-open, --squash with -m, --idempotency-key and --json");
       }
       ChangesetId id = draft;
       runOnce(invocation, null, () -> landDraft(invocation, id));
@@ -90,7 +104,8 @@ public final class LandCommand implements Subcommand {
                 CommitRequest request =
                     options
                         .createRequest(invocation, workspace, invocation.getCaller())
-                        .withSquash(isSquash);
+                        .withSquash(isSquash)
+                        .withBranch(selectBranch(workspace.getState().base()));
                 Workspaces.runAfterRebase(
                     invocation,
                     workspace,
@@ -101,6 +116,21 @@ public final class LandCommand implements Subcommand {
           Workspaces.warnOfExposedFiles(invocation, workspace.getNewlyExposedPaths());
           Workspaces.warnOfSavedFiles(invocation, workspace);
         });
+  }
+
+  /** Returns the branch of {@code --branch}, or null if that is absent or main. */
+  private @Nullable String findBranch() {
+    return branch == null ? null : RefName.parseBranch(branch);
+  }
+
+  private @Nullable String selectBranch(Base base) {
+    if (branch != null && findBranch() == null && base.branch() != null) {
+      throw new WorkspaceException(
+          "the workspace is on "
+              + base.describeBranch()
+              + "; piton update --rev main moves it to main");
+    }
+    return findBranch();
   }
 
   /** Runs {@code action} unless the key has landed. A pending land with the key is sent again. */
@@ -141,6 +171,7 @@ public final class LandCommand implements Subcommand {
 
   private void landChanges(Invocation invocation, Workspace workspace, CommitRequest request) {
     Base base = workspace.getState().base();
+    target = findBranch() != null ? target : base.describeBranch();
     LandOutcome outcome =
         WorkspaceLander.landChanges(
             workspace,
@@ -159,8 +190,10 @@ public final class LandCommand implements Subcommand {
 
   private void landDraft(Invocation invocation, ChangesetId id) {
     LandRequest request =
-        WorkspaceLander.createDraftRequest(
-            id, options.getRequireUnchanged(), requireOpen, options.getMessage());
+        WorkspaceLander.selectBranch(
+            WorkspaceLander.createDraftRequest(
+                id, options.getRequireUnchanged(), requireOpen, options.getMessage()),
+            findBranch());
     Repository repository = invocation.getRepository();
     LandResult result =
         repository.land(
@@ -181,10 +214,11 @@ public final class LandCommand implements Subcommand {
   }
 
   private void printLanded(Output output, LandResult.Landed landed) {
-    record Report(ChangesetId changeset, long sequence, boolean replayed) {}
+    record Report(ChangesetId changeset, @Nullable Long sequence, boolean replayed) {}
     try {
       if (json.isEnabled()) {
-        output.printJson(new Report(landed.changeset(), landed.sequence(), landed.isReplayed()));
+        output.printJson(
+            new Report(landed.changeset(), landed.findSequence(), landed.isReplayed()));
       } else {
         output.printLine(landed.changeset().toString());
       }
@@ -207,8 +241,10 @@ public final class LandCommand implements Subcommand {
         printLanded(invocation.getStdout(), landed);
         if (landed.isReplayed()) {
           invocation.printWarning(
-              "replayed: this change already landed at sequence "
-                  + landed.sequence()
+              "replayed: this change already landed "
+                  + (landed.findSequence() == null
+                      ? "on its branch"
+                      : "at sequence " + landed.sequence())
                   + ", and was not applied again"
                   + (landedDraft == null
                       ? ""
@@ -224,7 +260,9 @@ public final class LandCommand implements Subcommand {
             ExitCode.CONFLICT,
             conflict.paths().isEmpty()
                 ? "nothing landed, because a draft of --require-open is not open"
-                : "nothing landed, because main has touched "
+                : "nothing landed, because "
+                    + target
+                    + " has touched "
                     + WorkspaceException.describePaths(conflict.paths())
                     + " since the base; run piton rebase, then land again");
       }

@@ -1,5 +1,7 @@
 package dev.piton.cli.workspace;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.piton.api.Revision;
 import dev.piton.api.query.AuthorRights;
 import dev.piton.api.query.ConflictException;
@@ -7,6 +9,7 @@ import dev.piton.cli.framework.CommandException;
 import dev.piton.cli.framework.ExitCode;
 import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.JsonOption;
+import dev.piton.cli.framework.RevisionOption;
 import dev.piton.cli.framework.Subcommand;
 import dev.piton.model.ChangesetId;
 import dev.piton.security.UnverifiedTokens;
@@ -20,13 +23,13 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "rebase",
-    description = "Move the workspace's drafts and local edits onto main's tip.")
+    description = "Move the workspace's drafts and local edits onto the tip of main or its branch.")
 public final class RebaseCommand implements Subcommand {
   @Option(
       names = "--onto",
       paramLabel = "REV",
-      description = "main (the default), a changeset id, a sequence number or git:COMMIT.")
-  private Revision onto = Revision.main();
+      description = "Default: the tip of the draft's branch, or main. " + RevisionOption.FORMS)
+  private @Nullable Revision onto;
 
   @Option(
       names = "--draft",
@@ -72,7 +75,15 @@ public final class RebaseCommand implements Subcommand {
           new Base(
               invocation
                   .getClient()
-                  .rebaseDraft(invocation.getCaller(), draft, onto, List.of(), rights),
+                  .rebaseDraft(
+                      invocation.getCaller(),
+                      draft,
+                      onto != null
+                          ? onto
+                          : Revision.ofTip(
+                              invocation.getRepository().readChangeset(draft).findBranch()),
+                      List.of(),
+                      rights),
               null));
       return;
     }
@@ -92,7 +103,9 @@ public final class RebaseCommand implements Subcommand {
                           invocation.getClient(),
                           UnverifiedTokens.addSubject(invocation.getCaller()),
                           rights)
-                      .rebaseStack(onto, keepsConflicts)));
+                      .rebaseStack(
+                          requireNonNullElse(onto, workspace.getState().base().getTip()),
+                          keepsConflicts)));
     } catch (ConflictException e) {
       throw Workspaces.describeConflict("the draft", e);
     }

@@ -7,6 +7,7 @@ import dev.piton.cli.framework.CommandException;
 import dev.piton.cli.framework.ExitCode;
 import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.JsonOption;
+import dev.piton.cli.framework.RevisionOption;
 import dev.piton.cli.framework.Subcommand;
 import dev.piton.workspace.Workspace;
 import dev.piton.workspace.commit.ClosedRevertException;
@@ -28,7 +29,7 @@ import picocli.CommandLine.Parameters;
     })
 public final class RevertCommand implements Subcommand {
 
-  @Parameters(paramLabel = "ID", description = "A changeset id, a sequence number or git:COMMIT.")
+  @Parameters(paramLabel = "ID", description = RevisionOption.FORMS)
   private Revision reverted;
 
   @Option(

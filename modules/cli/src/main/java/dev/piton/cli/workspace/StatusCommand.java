@@ -8,6 +8,7 @@ import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.JsonOption;
 import dev.piton.cli.framework.Output;
 import dev.piton.cli.framework.Subcommand;
+import dev.piton.cli.framework.TerminalText;
 import dev.piton.cli.read.ChangesetText;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.PitonException;
@@ -16,6 +17,7 @@ import dev.piton.workspace.Workspace;
 import dev.piton.workspace.commit.EarlierLands;
 import dev.piton.workspace.scan.LocalChange;
 import dev.piton.workspace.scan.WorkspaceStatus;
+import dev.piton.workspace.state.Base;
 import dev.piton.workspace.state.FileVersion;
 import dev.piton.workspace.state.WorkspaceState;
 import java.time.Duration;
@@ -50,6 +52,7 @@ public final class StatusCommand implements Subcommand {
   record Report(
       ChangesetId changeset,
       @Nullable Long sequence,
+      @Nullable String branch,
       @Nullable ChangesetId landedAs,
       List<RepositoryPath> paths,
       List<File> files,
@@ -75,6 +78,7 @@ public final class StatusCommand implements Subcommand {
               new Report(
                   state.base().changeset(),
                   state.base().sequence(),
+                  state.base().branch(),
                   state.base().isDraft() ? findLanding(workspace) : null,
                   state.paths(),
                   listFiles(status),
@@ -94,7 +98,7 @@ public final class StatusCommand implements Subcommand {
           if (json.isEnabled()) {
             invocation.getStdout().printJson(report);
           } else {
-            printText(invocation.getStdout(), report);
+            printText(invocation.getStdout(), report, state.base());
           }
           workspace.markRebootReported();
           workspace.markReported(status.uncertainMoves().keySet());
@@ -157,13 +161,21 @@ public final class StatusCommand implements Subcommand {
     return ChangesetText.formatStatus(status, path, null);
   }
 
-  private static void printText(Output output, Report report) {
+  private static void printText(Output output, Report report, Base base) {
     output.printLine(
-        report.sequence() == null
-            ? "At draft " + report.changeset()
-            : "At changeset " + report.changeset() + " (sequence " + report.sequence() + ")");
+        (base.isDraft() ? "At draft " : "At changeset ")
+            + report.changeset()
+            + (report.sequence() == null ? "" : " (sequence " + report.sequence() + ")")
+            + (base.branch() == null
+                ? ""
+                : " on branch " + TerminalText.escapeLine(base.branch())));
     if (report.landedAs() != null) {
-      output.printLine("It has landed as " + report.landedAs() + "; piton update moves to main.");
+      output.printLine(
+          "It has landed as "
+              + report.landedAs()
+              + "; piton update moves to "
+              + TerminalText.escapeLine(base.describeBranch())
+              + ".");
     }
     if (report.pendingLand()) {
       output.printLine("A land is not settled; run piton land again.");

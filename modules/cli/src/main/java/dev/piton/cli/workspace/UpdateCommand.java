@@ -3,6 +3,7 @@ package dev.piton.cli.workspace;
 import dev.piton.api.Revision;
 import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.JsonOption;
+import dev.piton.cli.framework.RevisionOption;
 import dev.piton.cli.framework.Subcommand;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
@@ -23,12 +24,13 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "update",
-    description = "Move the workspace to main's tip in place, merging local edits.")
+    description =
+        "Move the workspace to the tip of main or its branch in place, merging local edits.")
 public final class UpdateCommand implements Subcommand {
   @Option(
       names = "--rev",
       paramLabel = "REV",
-      description = "main (the default), a changeset id, a sequence number or git:COMMIT.")
+      description = "Default: the tip of the workspace's branch, or main. " + RevisionOption.FORMS)
   private @Nullable Revision revision;
 
   @Option(
@@ -63,7 +65,7 @@ public final class UpdateCommand implements Subcommand {
         }
         result =
             workspace.updateFromLostBase(
-                Objects.requireNonNullElse(revision, Revision.main()), keepsConflicts);
+                Objects.requireNonNullElse(revision, base.getTip()), keepsConflicts);
         invocation.printWarning(
             LostBase.describeLoss(base.changeset()) + "; local edits were kept");
       }
@@ -82,8 +84,10 @@ public final class UpdateCommand implements Subcommand {
       throw new WorkspaceException(
           "the workspace is at draft "
               + base.changeset()
-              + "; piton rebase moves the draft, and piton update --rev main leaves it");
+              + "; piton rebase moves the draft, and piton update --rev "
+              + base.getTip()
+              + " leaves it");
     }
-    return Revision.main();
+    return base.getTip();
   }
 }

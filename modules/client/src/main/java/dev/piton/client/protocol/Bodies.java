@@ -2,12 +2,22 @@ package dev.piton.client.protocol;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.piton.api.FileEdit;
+import dev.piton.api.Ref;
+import dev.piton.api.RefName;
+import dev.piton.api.RefService;
+import dev.piton.api.Repository;
+import dev.piton.api.query.Continuable;
+import dev.piton.api.query.PageRequest;
 import dev.piton.api.query.Resolution;
 import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
 import dev.piton.model.ChangesetId;
+import dev.piton.model.CorruptDataException;
+import dev.piton.model.Decoder;
+import dev.piton.model.Encoder;
 import dev.piton.model.FileMode;
 import dev.piton.model.ManifestId;
+import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import java.util.Base64;
 import java.util.List;
@@ -36,7 +46,7 @@ public final class Bodies {
   }
 
   /** The response of {@code POST /v1/land}, which is the same for every repetition. */
-  public record Landed(ChangesetId changeset, long sequence) {}
+  public record Landed(ChangesetId changeset, @Nullable Long sequence) {}
 
   /** The response of a request that creates a draft. */
   public record Created(ChangesetId changeset) {}
@@ -86,4 +96,44 @@ public final class Bodies {
 
   /** The request of {@code POST /v1/revert}. {@code onto} is a revision, by default main. */
   public record Revert(ChangesetId changeset, @Nullable String onto, @Nullable String author) {}
+
+  /** The request of {@code POST /v1/cherry-pick}. {@code onto} is a revision. */
+  public record CherryPick(ChangesetId changeset, String onto, @Nullable List<File> resolutions) {}
+
+  /** A tag or a branch in {@code /v1/refs}. */
+  public record ListedRef(String name, String kind, ChangesetId changeset) {
+    public static ListedRef of(Ref ref) {
+      return new ListedRef(ref.name().name(), ref.name().kind().getWireName(), ref.changeset());
+    }
+  }
+
+  /** The response of {@code GET /v1/refs}. */
+  public record RefPage(List<ListedRef> refs, @Nullable String next) implements Continuable {
+    /** Reads a page of the refs of {@code kind}, or of both for null. */
+    public static RefPage read(
+        Repository repository, RefName.@Nullable Kind kind, PageRequest page) {
+      int limit = Math.min(page.limit(), RefService.MAX_PAGE_SIZE - 1);
+      RefName after = page.cursor() == null ? null : decodeCursor(page.cursor());
+      List<Ref> refs =
+          RefService.LIST.call(
+              repository,
+              new RefService.Query(kind == null ? "" : kind.getGitPrefix(), after, limit + 1));
+      return new RefPage(
+          refs.stream().limit(limit).map(ListedRef::of).toList(),
+          refs.size() > limit
+              ? Base64.getUrlEncoder()
+                  .withoutPadding()
+                  .encodeToString(Encoder.encodeAll(refs.get(limit - 1).name()::writeTo))
+              : null);
+    }
+
+    private static RefName decodeCursor(String cursor) {
+      try {
+        return Decoder.decodeAll(Base64.getUrlDecoder().decode(cursor), RefName::readFrom);
+      } catch (IllegalArgumentException | CorruptDataException _) {
+        throw PitonException.invalidRequest(
+            "cursor=" + PitonException.quoteValue(cursor) + " does not continue a list of refs");
+      }
+    }
+  }
 }

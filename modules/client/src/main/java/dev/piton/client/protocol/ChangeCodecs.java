@@ -61,8 +61,13 @@ final class ChangeCodecs {
   }
 
   private static void writeRequest(LandRequest request, Encoder encoder) {
-    encoder.writeString(request.idempotencyKey());
+    writeContent(request, encoder.writeString(request.idempotencyKey()));
+  }
+
+  private static void writeContent(LandRequest request, Encoder encoder) {
     switch (request) {
+      case LandRequest.OnBranch land ->
+          writeContent(land.request(), encoder.writeByte(6).writeString(land.branch()));
       case LandRequest.OfChange land -> writeChange(land.change(), encoder.writeByte(0));
       case LandRequest.OfDraft land when land.squashMessage() != null ->
           writeConditions(land, encoder.writeByte(5)).writeString(land.squashMessage());
@@ -93,6 +98,13 @@ final class ChangeCodecs {
   private static LandRequest readRequest(Decoder decoder) {
     String key = decoder.readString();
     int type = decoder.readByte();
+    return type == 6
+        ? new LandRequest.OnBranch(
+            decoder.readString(), readContent(key, decoder.readByte(), decoder))
+        : readContent(key, type, decoder);
+  }
+
+  private static LandRequest readContent(String key, int type, Decoder decoder) {
     return switch (type) {
       case 0 -> new LandRequest.OfChange(key, readChange(decoder));
       case 1 -> new LandRequest.OfDraft(key, decoder.readChangesetId());

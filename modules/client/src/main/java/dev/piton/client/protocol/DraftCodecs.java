@@ -89,7 +89,7 @@ final class DraftCodecs {
                           output
                               .writeDigest(landing.draft().digest())
                               .writeDigest(landing.changeset().digest())
-                              .writeVarint(landing.sequence())),
+                              .writeVarint(landing.position())),
           decoder ->
               new DraftStatus(
                   decoder.readChangesetId(),

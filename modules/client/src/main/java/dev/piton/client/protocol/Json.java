@@ -58,13 +58,14 @@ public final class Json {
         OffsetDateTime.class,
         DateTimeFormatter.ISO_OFFSET_DATE_TIME::format,
         OffsetDateTime::parse);
-    // A newer server may add fields.
+    // A newer server may add fields, and an older one lacks them.
     return JsonMapper.builder()
         .addModule(module)
         .addMixIn(LogEntry.class, OptionalLogFields.class)
         .addMixIn(DiffPage.File.class, OptionalDiffFields.class)
         .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
         .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+        .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
         .build();
   }
 

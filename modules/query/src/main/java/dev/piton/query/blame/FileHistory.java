@@ -56,7 +56,7 @@ final class FileHistory {
   @Nullable Write findWrite(ChangesetId id, RepositoryPath path) {
     ChangesetId currentId = id;
     Changeset changeset = repository.readChangeset(id);
-    while (changeset.isDraft()) {
+    while (!changeset.isOnMain()) {
       FileChange change = findChange(changeset, path);
       if (change != null) {
         return toWrite(currentId, changeset, change);

@@ -76,14 +76,16 @@ final class ChangedPathHints {
     return paths;
   }
 
-  /** Returns both sides' drafts, and the newest changesets between their bases. */
+  /** Returns what only one side has off main, and the newest changesets between their forks. */
   private List<Header> readHeaders(List<RepositoryPath> directories) {
-    DraftStack oldStack = DraftStack.readStack(repository, from);
-    DraftStack newStack = DraftStack.readStack(repository, to);
-    List<Header> headers = new ArrayList<>(newStack.drafts());
-    headers.addAll(oldStack.drafts());
-    long low = Math.min(oldStack.getBaseSequence(), newStack.getBaseSequence());
-    long high = Math.max(oldStack.getBaseSequence(), newStack.getBaseSequence());
+    OffMainHistory oldSide = OffMainHistory.readHistory(repository, from);
+    OffMainHistory newSide = OffMainHistory.readHistory(repository, to);
+    List<Header> headers = new ArrayList<>();
+    for (OffMainHistory side : List.of(newSide, oldSide)) {
+      side.changesets().stream().skip(oldSide.countCommon(newSide)).forEach(headers::add);
+    }
+    long low = Math.min(oldSide.getForkSequence(), newSide.getForkSequence());
+    long high = Math.max(oldSide.getForkSequence(), newSide.getForkSequence());
     if (low < high) {
       List<RepositoryPath> paths =
           directories.size() <= MAX_QUERY_PATH_COUNT ? directories : List.of(RepositoryPath.ROOT);

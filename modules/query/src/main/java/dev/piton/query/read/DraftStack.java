@@ -12,14 +12,14 @@ import java.util.List;
 import java.util.function.Function;
 
 /**
- * A changeset's ancestry back to main.
+ * A changeset's ancestry back to main or a release branch.
  *
  * @param base the nearest landed ancestor, or the changeset itself if it is landed
  * @param drafts oldest first; none if the changeset is landed
  */
 public record DraftStack(Header base, List<Header> drafts) {
   /** The heap size of a decoded changeset with a full inline message and file list. */
-  private static final long HEADER_BYTES = 8 << 10;
+  static final long HEADER_BYTES = 8 << 10;
 
   /** Costs a round trip per draft. */
   public static DraftStack readStack(Repository repository, ChangesetId top) {
@@ -39,8 +39,8 @@ public record DraftStack(Header base, List<Header> drafts) {
     return new DraftStack(header, List.copyOf(drafts.reversed()));
   }
 
-  public long getBaseSequence() {
-    return base.changeset().getLandedSequence();
+  public long getBasePosition() {
+    return base.changeset().getPosition();
   }
 
   public Changeset getTop() {

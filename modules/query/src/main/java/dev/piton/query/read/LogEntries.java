@@ -91,6 +91,7 @@ public final class LogEntries {
     return new LogEntry(
         header.id,
         header.changeset.sequence(),
+        header.changeset.isOnBranch(),
         description.author(),
         proposer,
         description.time(),

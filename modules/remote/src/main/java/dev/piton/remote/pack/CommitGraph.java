@@ -5,8 +5,11 @@ import static java.util.Objects.requireNonNull;
 import dev.piton.api.GitIndex;
 import dev.piton.api.GitObject;
 import dev.piton.api.RequestContext;
+import dev.piton.model.ChangesetId;
 import dev.piton.model.CorruptDataException;
 import dev.piton.model.git.GitId;
+import dev.piton.query.read.LogEntries.Header;
+import dev.piton.query.read.OffMainHistory;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -17,12 +20,14 @@ import org.jspecify.annotations.Nullable;
 final class CommitGraph {
   private static final int NODE_HEAP_BYTES = 500;
   private static final int FIRST_PAGE_SIZE = 128;
+  private static final int MIN_BRANCH_STEP_COUNT = 3;
 
   private final GitObjects objects;
   private final ClientState client;
   private final Map<GitId, CommitNode> nodes = new HashMap<>();
   private int pageSize = FIRST_PAGE_SIZE;
   private long heapBytes;
+  private int branchStepCount;
 
   CommitGraph(GitObjects objects, ClientState client) {
     this.objects = objects;
@@ -55,6 +60,9 @@ final class CommitGraph {
           && !child.parents().isEmpty()
           && child.parents().stream().noneMatch(nodes::containsKey)) {
         readAhead(child.getMainSequence(), remainingDepth);
+      } else if (!child.commit().isOnMain()
+          && child.parents().stream().limit(1).anyMatch(id -> !nodes.containsKey(id))) {
+        readBranchAhead(child, remainingDepth);
       }
     }
     List<GitId> ids = listUnloadedParents(children);
@@ -87,6 +95,28 @@ final class CommitGraph {
                   .getIndex()
                   .findAllObjects(listUnloadedParents(level), GitIndex.Absence.UNCERTAIN),
               lastSequence);
+    }
+  }
+
+  /** Loads the rest of a release branch, once the walk is more than a few commits into it. */
+  private void readBranchAhead(CommitNode child, int remainingDepth) {
+    ChangesetId id = child.commit().changeset();
+    if (id == null
+        || remainingDepth < MIN_BRANCH_STEP_COUNT
+        || ++branchStepCount < MIN_BRANCH_STEP_COUNT
+        || objects.getIndex().peekObject(child.parents().getFirst()) != null) {
+      return;
+    }
+    List<ChangesetId> ancestors =
+        OffMainHistory.readHistory(objects.getRepository(), id).changesets().reversed().stream()
+            .skip(1)
+            .limit(remainingDepth)
+            .map(Header::id)
+            .toList();
+    if (ancestors.size() > 1) {
+      GitIndex index = objects.getIndex();
+      addCommits(
+          index.findAllObjects(index.readCommitIds(ancestors), GitIndex.Absence.UNCERTAIN), 0);
     }
   }
 

@@ -137,7 +137,9 @@ public final class ObjectSelection {
     runVisits();
   }
 
-  /** Adds trees and blobs that the client named, and what the filter leaves of those trees. */
+  /**
+   * Adds trees, blobs and tags that the client named, and what the filter leaves of those trees.
+   */
   public void addWantedObjects(List<GitObject> wants, ObjectFilter filter) {
     for (GitObject want : wants) {
       if (want instanceof GitObject.Directory directory) {
@@ -358,7 +360,7 @@ public final class ObjectSelection {
     return contentBytes;
   }
 
-  List<CommitNode> getCommits() {
+  public List<CommitNode> getCommits() {
     return commits;
   }
 

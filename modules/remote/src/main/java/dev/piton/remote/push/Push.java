@@ -7,8 +7,11 @@ import dev.piton.api.DraftUpdate;
 import dev.piton.api.KeyLookups;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
+import dev.piton.api.RefName;
 import dev.piton.api.Repository;
 import dev.piton.api.RequestContext;
+import dev.piton.api.Revision;
+import dev.piton.model.BranchLink;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
@@ -31,8 +34,16 @@ public final class Push {
   private final Caller caller;
   private final ReceivedPack pack;
   private final PushedStack stack;
+  private final @Nullable String branch;
 
-  public Push(GitObjects objects, Caller caller, ReceivedPack pack, PushedStack stack) {
+  /** {@code branch} is null for main. */
+  public Push(
+      GitObjects objects,
+      Caller caller,
+      ReceivedPack pack,
+      PushedStack stack,
+      @Nullable String branch) {
+    this.branch = branch;
     this.objects = objects;
     this.repository = objects.getRepository();
     this.caller = caller;
@@ -44,8 +55,13 @@ public final class Push {
   public List<String> createDrafts() {
     ChangesetId base = stack.base().changeset();
     if (stack.commits().isEmpty()) {
-      if (!repository.readChangeset(base).isDraft()) {
-        throw PitonException.invalidRequest("commit " + stack.tip() + " is already on main");
+      Changeset changeset = repository.readChangeset(base);
+      if (!changeset.isDraft()) {
+        throw PitonException.invalidRequest(
+            "commit "
+                + stack.tip()
+                + " is already on "
+                + (changeset.isOnMain() ? "main" : "a branch"));
       }
       return List.of("Draft " + base);
     }
@@ -53,7 +69,8 @@ public final class Push {
     StackConverter converter = new StackConverter(objects, pack, stack);
     List<ConvertedCommit> commits = converter.convertCommits(caller::checkCanDraft);
     converter.uploadBlobs(caller);
-    List<ChangesetId> drafts = new PushedDrafts(repository, caller, base, commits).listDrafts();
+    List<ChangesetId> drafts =
+        new PushedDrafts(repository, caller, base, commits, branch).listDrafts();
     List<DraftStatus> statuses = repository.getDrafts().readStatuses(drafts);
     List<String> lines = new ArrayList<>();
     for (int index = 0; index < drafts.size(); index++) {
@@ -75,20 +92,25 @@ public final class Push {
     if (landed == null) {
       Changeset base = repository.readChangeset(stack.base().changeset());
       if (stack.commits().isEmpty() && !base.isDraft()) {
-        if (repository.readMain().sequence() != base.getLandedSequence()) {
+        ChangesetId baseId = stack.base().changeset();
+        ChangesetId tip = Revision.ofTip(branch).resolveId(repository);
+        if (!tip.equals(baseId)) {
           throw PitonException.invalidRequest(
-              "commit %s is already on main, which never moves back".formatted(stack.tip()));
+              (BranchLink.isAncestor(baseId, tip, repository::readChangeset)
+                      ? "commit %s is already on %s, which never moves back"
+                      : "commit %s is not on %s, which moves only by lands; cherry-pick onto it")
+                  .formatted(stack.tip(), describeTarget()));
         }
         return List.of("Nothing to land");
       }
       landed = landStack(base);
     }
     return List.of(
-        "%s %s at sequence %d. Its commit has a new id, so run git pull --rebase"
+        "%s %s %s. Its commit has a new id, so run git pull --rebase"
             .formatted(
                 landed.isReplayed() ? "Already landed" : "Landed",
                 landed.changeset(),
-                landed.sequence()));
+                branch == null ? "at sequence " + landed.sequence() : "on " + describeTarget()));
   }
 
   private LandResult.Landed landStack(Changeset base) {
@@ -100,7 +122,7 @@ public final class Push {
     StackConverter converter = new StackConverter(objects, pack, stack);
     List<ConvertedCommit> commits = converter.convertCommits(caller::checkCanLand);
     converter.uploadBlobs(caller);
-    PushedDrafts drafts = new PushedDrafts(repository, caller, baseId, commits);
+    PushedDrafts drafts = new PushedDrafts(repository, caller, baseId, commits, branch);
     if (drafts.hasEarlierDraft()) {
       return land(new LandRequest.OfDraft(getLandKey(), drafts.listDrafts().getLast()));
     }
@@ -120,7 +142,7 @@ public final class Push {
   }
 
   private LandResult.Landed land(LandRequest request) {
-    return switch (repository.land(caller, request)) {
+    return switch (repository.land(caller, request.withBranch(branch))) {
       case LandResult.Landed landed -> landed;
       case LandResult.Conflict conflict -> throw createConflictError(conflict);
       case LandResult.Unknown unknown ->
@@ -141,8 +163,14 @@ public final class Push {
     }
   }
 
-  /** A commit without a parent can only begin main. */
+  /** A commit without a parent can only begin main, and one for main cannot build on a branch. */
   private void checkRelated() {
+    Changeset base = repository.readChangeset(stack.base().changeset());
+    if (branch == null && (base.isOnBranch() || base.findBranch() != null)) {
+      throw PitonException.invalidRequest(
+          "the push builds on commit %s of a release branch; push to that branch, or cherry-pick onto main"
+              .formatted(stack.base().commit()));
+    }
     if (stack.base().changeset().equals(Changeset.GENESIS_ID)
         && repository.readMain().sequence() > 0) {
       throw PushedStack.createUnknownBaseError(stack.commits().getFirst().id());
@@ -154,14 +182,20 @@ public final class Push {
   }
 
   private String getLandKey() {
-    return "git-push:" + stack.tip();
+    return "git-push:" + stack.tip() + (branch == null ? "" : " " + branch);
   }
 
-  private static PitonException createConflictError(LandResult.Conflict conflict) {
+  private String describeTarget() {
+    return branch == null ? "main" : RefName.ofBranch(branch).describe();
+  }
+
+  private PitonException createConflictError(LandResult.Conflict conflict) {
     int omittedCount = conflict.paths().size() - MAX_LISTED_PATH_COUNT;
     return new PitonException(
         ErrorCode.CONFLICT,
-        "conflict; run git pull --rebase. Since the base, main has changed "
+        "conflict; run git pull --rebase. Since the base, "
+            + describeTarget()
+            + " has changed "
             + conflict.paths().stream()
                 .limit(MAX_LISTED_PATH_COUNT)
                 .map(path -> PitonException.quoteValue(path.toString()))

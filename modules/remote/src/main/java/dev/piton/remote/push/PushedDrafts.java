@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The drafts of one subject's pushed commits. Draft keys are its only state: the first draft of a
@@ -34,12 +35,18 @@ final class PushedDrafts {
   private final Caller caller;
   private final ChangesetId base;
   private final List<ConvertedCommit> commits;
+  private final @Nullable String branch;
 
   /** The drafts that earlier pushes listed, by key. */
   private final Map<String, ChangesetId> earlierDrafts = new HashMap<>();
 
   PushedDrafts(
-      Repository repository, Caller caller, ChangesetId base, List<ConvertedCommit> commits) {
+      Repository repository,
+      Caller caller,
+      ChangesetId base,
+      List<ConvertedCommit> commits,
+      @Nullable String branch) {
+    this.branch = branch;
     this.repository = repository;
     this.caller = caller;
     this.base = base;
@@ -83,7 +90,8 @@ final class PushedDrafts {
       try {
         drafts.add(
             repository.createDraft(
-                caller.withDraftKey(key), commits.get(drafts.size()).toChange(parent)));
+                caller.withDraftKey(key),
+                commits.get(drafts.size()).toChange(parent).withBranch(branch)));
         attempt = 0;
       } catch (AbandonedDraftException _) {
         attempt++;
@@ -104,7 +112,10 @@ final class PushedDrafts {
       if (draft != null) {
         checkCurrent(draft);
       } else if (commits.size() > 1) {
-        draft = repository.getDrafts().stageDraft(caller.ensureDraftKey(), commit.toChange(parent));
+        draft =
+            repository
+                .getDrafts()
+                .stageDraft(caller.ensureDraftKey(), commit.toChange(parent).withBranch(branch));
         ChangesetId first = earlierDrafts.get(getFirstKey(commit));
         if (first != null && hasSameContent(first, draft)) {
           draft = checkCurrent(first);
@@ -118,7 +129,7 @@ final class PushedDrafts {
   }
 
   private ChangesetId listDraft(ConvertedCommit commit, ChangesetId parent) {
-    Change change = commit.toChange(parent);
+    Change change = commit.toChange(parent).withBranch(branch);
     ChangesetId first = earlierDrafts.get(getFirstKey(commit));
     if (first == null) {
       first = repository.createDraft(caller.withDraftKey(getFirstKey(commit)), change);
@@ -196,17 +207,19 @@ final class PushedDrafts {
     return earlierDrafts.containsKey(key);
   }
 
-  private static String getCommitKey(ConvertedCommit commit) {
+  private String getCommitKey(ConvertedCommit commit) {
     return createKey("commit " + commit.id());
   }
 
   /** Returns the key of the first draft of the commit's change. */
-  private static String getFirstKey(ConvertedCommit commit) {
+  private String getFirstKey(ConvertedCommit commit) {
     String changeId = commit.changeId();
     return changeId == null ? getCommitKey(commit) : createKey("change " + changeId);
   }
 
-  private static String createKey(String name) {
-    return StoredDraftKeys.EXACT_PREFIX + "git-push:" + Digest.compute(name.getBytes(UTF_8));
+  /** A backport keeps its Change-Id, and is another change. */
+  private String createKey(String name) {
+    String scopedName = branch == null ? name : "branch " + branch + " " + name;
+    return StoredDraftKeys.EXACT_PREFIX + "git-push:" + Digest.compute(scopedName.getBytes(UTF_8));
   }
 }

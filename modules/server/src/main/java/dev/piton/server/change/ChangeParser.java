@@ -7,6 +7,7 @@ import dev.piton.api.Caller;
 import dev.piton.api.Change;
 import dev.piton.api.FileEdit;
 import dev.piton.api.LandRequest;
+import dev.piton.api.RefName;
 import dev.piton.api.Repository;
 import dev.piton.api.RequestContext;
 import dev.piton.api.Revision;
@@ -44,12 +45,13 @@ public final class ChangeParser {
   private @Nullable List<FileEdit> files;
   private List<RepositoryPath> requireUnchanged = List.of();
   private List<ChangesetId> requireOpen = List.of();
-  private Revision onto = Revision.main();
+  private @Nullable Revision onto;
+  private @Nullable String branch;
   private AuthorRights rights = AuthorRights.DEFAULT;
   private boolean isSquash;
   private @Nullable List<Resolution> resolutions;
 
-  /** The request of a rebase. */
+  /** The request of a rebase, or of a cherry-pick of the changeset {@code draft}. */
   public record Rebase(
       ChangesetId draft, Revision onto, List<Resolution> resolutions, AuthorRights rights) {}
 
@@ -69,7 +71,7 @@ public final class ChangeParser {
         throw PitonException.invalidRequest(
             (parser.isSquash ? "squash" : "require_open") + " needs the field draft");
       }
-      return new LandRequest.OfChange(key, parser.finishChange());
+      return new LandRequest.OfChange(key, parser.finishChange()).withBranch(parser.branch);
     }
     if (parser.base != null
         || parser.files != null
@@ -81,11 +83,12 @@ public final class ChangeParser {
               + " cannot be combined with base, files, author or message; only squash=true takes a message");
     }
     return new LandRequest.OfDraft(
-        key,
-        parser.draft,
-        parser.requireUnchanged,
-        parser.requireOpen,
-        parser.isSquash ? requireField("message", parser.message) : null);
+            key,
+            parser.draft,
+            parser.requireUnchanged,
+            parser.requireOpen,
+            parser.isSquash ? requireField("message", parser.message) : null)
+        .withBranch(parser.branch);
   }
 
   /** As {@link #parseLand}, for a change that needs no key. */
@@ -96,7 +99,7 @@ public final class ChangeParser {
     if (parser.draft != null) {
       throw JsonReader.createUnknownFieldError("draft");
     }
-    return parser.finishChange();
+    return parser.finishChange().withBranch(parser.branch);
   }
 
   /** As {@link #parseLand}, for a rebase. */
@@ -105,12 +108,38 @@ public final class ChangeParser {
     ChangeParser parser =
         parseRequest(body, new ContentUploader(repository, caller), ChangeParser::readRebaseField);
     ChangesetId draft = requireField("draft", parser.draft);
-    if (parser.resolutions == null) {
-      return new Rebase(draft, parser.onto, List.of(), parser.rights);
+    return parser.finishRebase(
+        draft,
+        parser.onto != null
+            ? parser.onto
+            : Revision.ofTip(repository.readChangeset(draft).findBranch()));
+  }
+
+  /** As {@link #parseLand}, for a cherry-pick. */
+  public static Rebase parseCherryPick(InputStream body, Repository repository, Caller caller)
+      throws IOException {
+    ChangeParser parser =
+        parseRequest(
+            body, new ContentUploader(repository, caller), ChangeParser::readCherryPickField);
+    return parser.finishRebase(
+        requireField("changeset", parser.draft), requireField("onto", parser.onto));
+  }
+
+  private Rebase finishRebase(ChangesetId source, Revision target) {
+    if (resolutions == null) {
+      return new Rebase(source, target, List.of(), rights);
     }
-    Rewrites.checkPinned(parser.onto);
-    parser.uploader.flushBatch();
-    return new Rebase(draft, parser.onto, parser.resolutions, parser.rights);
+    Rewrites.checkPinned(target);
+    uploader.flushBatch();
+    return new Rebase(source, target, resolutions, rights);
+  }
+
+  private void readCherryPickField(String field) {
+    switch (field) {
+      case "changeset" -> draft = readChangesetId(field);
+      case "onto", "resolutions" -> readRebaseField(field);
+      default -> throw JsonReader.createUnknownFieldError(field);
+    }
   }
 
   private static ChangeParser parseRequest(
@@ -191,6 +220,7 @@ public final class ChangeParser {
   private void readField(String field) {
     switch (field) {
       case "base" -> base = readChangesetId(field);
+      case "branch" -> branch = RefName.parseBranch(reader.readText(field, MAX_WORD_BYTES));
       case "draft" -> draft = readChangesetId(field);
       case "idempotency_key" ->
           idempotencyKey = reader.readText(field, Limits.MAX_IDEMPOTENCY_KEY_BYTES);

@@ -6,10 +6,12 @@ import static dev.piton.server.admission.RequestClass.QUERY;
 
 import dev.piton.api.Caller;
 import dev.piton.api.DraftUpdate;
+import dev.piton.api.FileEdit;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.api.Repository;
 import dev.piton.api.Revision;
+import dev.piton.api.query.Resolution;
 import dev.piton.api.query.Rewrites;
 import dev.piton.client.protocol.Bodies;
 import dev.piton.client.protocol.Headers;
@@ -45,7 +47,8 @@ public final class WriteEndpoints {
         Route.ofPost("/v1/drafts", LAND, this::serveDraft),
         Route.ofPost("/v1/drafts/abandon", LAND, this::serveAbandon),
         Route.ofPost("/v1/rebase", QUERY, this::serveRebase),
-        Route.ofPost("/v1/revert", QUERY, this::serveRevert));
+        Route.ofPost("/v1/revert", QUERY, this::serveRevert),
+        Route.ofPost("/v1/cherry-pick", QUERY, this::serveCherryPick));
   }
 
   private void serveUpload(Exchange exchange) throws IOException {
@@ -62,11 +65,11 @@ public final class WriteEndpoints {
     switch (repository.land(caller, request)) {
       case LandResult.Landed landed -> {
         exchange.setOutcome(describeLand(landed));
-        exchange.setRevisionHeaders(landed.changeset(), landed.sequence());
+        exchange.setRevisionHeaders(landed.changeset(), landed.findSequence());
         if (landed.isReplayed()) {
           exchange.setHeader(Headers.REPLAYED, "true");
         }
-        exchange.sendJson(new Bodies.Landed(landed.changeset(), landed.sequence()));
+        exchange.sendJson(new Bodies.Landed(landed.changeset(), landed.findSequence()));
       }
       case LandResult.Conflict conflict -> throw new LandException(conflict);
       case LandResult.Unknown unknown -> throw new LandException(unknown);
@@ -110,12 +113,20 @@ public final class WriteEndpoints {
             caller, getId(fields, "changeset"), getOnto(fields), fields.get("author")));
   }
 
+  private void serveCherryPick(Exchange exchange) throws IOException {
+    Caller caller = exchange.getWriter();
+    ChangeParser.Rebase request =
+        ChangeParser.parseCherryPick(exchange.openParsedBody(), repository, caller);
+    List<FileEdit> edits = request.resolutions().stream().map(Resolution::edit).toList();
+    sendDraft(
+        exchange, rewrites.cherryPickChangeset(caller, request.draft(), request.onto(), edits));
+  }
+
   static String describeLand(LandResult.Landed landed) {
     return (landed.isReplayed() ? "replayed" : "landed")
         + " changeset="
         + landed.changeset()
-        + " sequence="
-        + landed.sequence();
+        + (landed.findSequence() == null ? " on a branch" : " sequence=" + landed.sequence());
   }
 
   private static ChangesetId getId(Map<String, String> fields, String field) {

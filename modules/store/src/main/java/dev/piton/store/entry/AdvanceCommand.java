@@ -1,6 +1,6 @@
 package dev.piton.store.entry;
 
-import dev.piton.api.Lineage;
+import dev.piton.api.DraftState;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Decoder;
@@ -10,6 +10,7 @@ import dev.piton.model.StoredObject;
 import dev.piton.model.TreeId;
 import dev.piton.store.storage.ChangeRules;
 import dev.piton.store.storage.DerivedTrees.StagedEdit;
+import dev.piton.store.storage.DraftIndex;
 import dev.piton.store.storage.StateSummary;
 import dev.piton.store.storage.Storage;
 import java.util.List;
@@ -77,26 +78,28 @@ public record AdvanceCommand(
   }
 
   /**
-   * Returns false after a collection, and if a land is that of an abandoned draft. No batch in
-   * flight can change either, so the result does not depend on their progress.
+   * Returns false after a collection, and if a land is that of a draft which was abandoned or has
+   * landed on a branch. No batch in flight can change those, so the result does not depend on their
+   * progress.
    */
   public boolean isValid(Storage storage, StateSummary summary) {
     return collectionCount == summary.collectionCount()
         && lands.stream()
             .flatMap(land -> land.changesets().stream())
             .flatMap(changeset -> listLandedDrafts(Changeset.decode(changeset), storage).stream())
-            .noneMatch(storage.getDrafts()::isAbandoned);
+            .map(storage.getDrafts()::findRow)
+            .noneMatch(row -> row != null && isClosed(row, storage));
+  }
+
+  private static boolean isClosed(DraftIndex.Row draft, Storage storage) {
+    return draft.state() == DraftState.ABANDONED
+        || (draft.landedAs() != null
+            && storage.getObjects().readChangeset(draft.landedAs()).isOnBranch());
   }
 
   /** Returns the drafts that land as {@code changeset}, lowest first. */
   public List<ChangesetId> listLandedDrafts(Changeset changeset, Storage storage) {
-    ChangesetId draft = changeset.description().draft();
-    if (draft == null) {
-      return List.of();
-    }
-    return hasSquash && Lineage.isSquash(changeset.description())
-        ? new ChangeRules(storage).listStackDrafts(draft)
-        : List.of(draft);
+    return new ChangeRules(storage).listLandedDrafts(changeset.description(), hasSquash);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.piton.store.land;
 
+import dev.piton.api.LandResult;
 import dev.piton.api.Tip;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.PitonException;
@@ -104,7 +105,10 @@ final class Batch {
           .outcome()
           .complete(
               switch (result) {
-                case APPLIED -> new QueuedLand.Landed(landedTips.get(index));
+                case APPLIED ->
+                    new QueuedLand.Landed(
+                        new LandResult.Landed(
+                            landedTips.get(index).changeset(), landedTips.get(index).sequence()));
                 case REJECTED ->
                     new QueuedLand.Rejected(
                         PitonException.unavailable(

@@ -147,7 +147,7 @@ public final class DraftUpdater {
   private Changeset readDraft(ChangesetId id) {
     Changeset changeset = objects.readChangeset(id);
     if (!changeset.isDraft()) {
-      throw PitonException.invalidRequest("draft=" + id + " is not a draft: it is on main");
+      throw PitonException.invalidRequest("draft=" + id + " is not a draft: it has landed");
     }
     return changeset;
   }

@@ -8,7 +8,9 @@ import dev.piton.api.Change;
 import dev.piton.api.ClusterVersion;
 import dev.piton.api.DraftState;
 import dev.piton.api.Lineage;
+import dev.piton.api.RefService;
 import dev.piton.api.StoredDraftKeys;
+import dev.piton.model.BranchLink;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Description;
@@ -30,6 +32,7 @@ import dev.piton.store.storage.DerivedTrees;
 import dev.piton.store.storage.DraftIndex;
 import dev.piton.store.storage.Storage;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -101,6 +104,7 @@ public final class DraftWriter {
       // Every draft of a listed stack is listed, so a reviewer can see all that would land.
       storage.getDrafts().readRow(change.base());
     }
+    String branch = selectBranch(change, stack);
     TreeId baseRoot = stack.getTop().root();
     Uploader.Staging staging = uploader.startStaging();
     ChangeResolver resolver = new ChangeResolver(storage);
@@ -131,7 +135,7 @@ public final class DraftWriter {
                     null,
                     null,
                     requiredPaths,
-                    createExtensions(caller, change.lineage(), isListed)),
+                    addBranch(createExtensions(caller, change.lineage(), isListed), branch)),
                 fileList),
             caller.draftKey());
     if (storage.getDrafts().findKeyHolder(changeset) != null) {
@@ -150,6 +154,27 @@ public final class DraftWriter {
             true);
     LogClient.awaitApplied(logClient.proposeEntry(entry, trees), Admission.computeTimeout(weight));
     return Objects.requireNonNullElse(findKeyHolder(changeset), (ChangesetId) draft.id());
+  }
+
+  /** Returns the branch that {@code change} names, or else that of its parent. */
+  private @Nullable String selectBranch(Change change, DraftStack stack) {
+    String branch = change.lineage() == null ? null : change.lineage().branch();
+    if (branch == null) {
+      return stack.getTop().findBranch();
+    }
+    // A branch moves in the entry that stores its changesets, so stale state rejects no valid base.
+    RefService.checkOnBranch(
+        stack.base().id(),
+        storage.getRefs().readBranch(branch),
+        storage.getObjects()::readChangeset);
+    return branch;
+  }
+
+  private static Map<String, String> addBranch(
+      Map<String, String> extensions, @Nullable String branch) {
+    Map<String, String> result = new HashMap<>(extensions);
+    result.compute(BranchLink.BRANCH_KEY, (_, _) -> branch);
+    return result;
   }
 
   /** The proposer of a rewrite comes from the index, so no sender can choose it. */

@@ -1,7 +1,6 @@
 package dev.piton.store.land;
 
 import dev.piton.api.KeyLookups;
-import dev.piton.api.LandResult;
 import dev.piton.api.ServiceRegistry;
 import dev.piton.api.StoredDraftKeys;
 import dev.piton.store.replication.LogClient;
@@ -21,9 +20,7 @@ public final class KeyLookupHandlers {
           logClient.awaitReadIndex();
           MainTable main = storage.getMain();
           return Optional.ofNullable(main.findKeyRecord(RequestDigests.computeKey(caller, key)))
-              .map(land ->
-                  new LandResult.Landed(
-                      main.readChangesetId(land.sequence()), land.sequence(), true));
+              .map(main::readReplay);
         });
     registry.addHandler(
         KeyLookups.FIND_DRAFT,

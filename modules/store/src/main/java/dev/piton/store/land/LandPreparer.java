@@ -29,7 +29,6 @@ import dev.piton.store.replication.LogClient;
 import dev.piton.store.storage.ChangeTable;
 import dev.piton.store.storage.DraftIndex;
 import dev.piton.store.storage.ObjectTable;
-import dev.piton.store.storage.PathHistory;
 import dev.piton.store.storage.Storage;
 import java.time.OffsetDateTime;
 import java.util.ArrayList;
@@ -55,7 +54,7 @@ final class LandPreparer {
   private static final int MAX_IMPORT_BYTES = 2 * LandRequest.OfImport.MAX_BATCH_BYTES;
 
   private final ObjectTable objects;
-  private final PathHistory history;
+
   private final DraftIndex drafts;
   private final ChangeTable changes;
   private final LogClient logClient;
@@ -68,40 +67,41 @@ final class LandPreparer {
     this.objects = storage.getObjects();
     this.drafts = storage.getDrafts();
     this.changes = new ChangeTable(storage);
-    this.history = storage.getHistory();
+
     this.uploader = uploader;
     this.resolver = new ChangeResolver(storage);
     this.rules = new WriteRules(storage);
   }
 
-  Verdict prepareLand(Caller caller, LandRequest request, Tip tip) {
+  Verdict prepareLand(Caller caller, LandRequest request, LandTarget target) {
     return switch (request) {
-      case LandRequest.OfChange land -> prepareChange(caller, land.change(), tip);
-      case LandRequest.OfDraft land -> prepareStack(caller, land, tip);
-      case LandRequest.OfImport land -> prepareImport(caller, land, tip);
+      case LandRequest.OnBranch land -> prepareLand(caller, land.request(), target);
+      case LandRequest.OfChange land -> prepareChange(caller, land.change(), target);
+      case LandRequest.OfDraft land -> prepareStack(caller, land, target);
+      case LandRequest.OfImport land -> prepareImport(caller, land, target.main());
     };
   }
 
-  private Verdict prepareChange(Caller caller, Change change, Tip tip) {
+  private Verdict prepareChange(Caller caller, Change change, LandTarget target) {
+    Tip tip = target.main();
     change.files().forEach(edit -> caller.checkCanLand(edit.path()));
     Changeset base = objects.readChangeset(change.base());
     if (base.isDraft()) {
       throw PitonException.invalidRequest(
           "base=" + change.base() + " is a draft; create a draft on it and land that");
     }
-    long baseSequence = base.getLandedSequence();
+    target.checkBase(change.base(), base);
     List<RepositoryPath> paths = ChangeSize.listPaths(change);
     ChangeSize size = new ChangeSize().addPaths(paths);
     resolver.checkRequiredPaths(change, base.root(), tip);
-    List<RepositoryPath> conflicts = history.findConflicts(paths, baseSequence, tip);
+    List<RepositoryPath> conflicts = target.findConflicts(paths, base.getPosition());
     if (!conflicts.isEmpty()) {
       // A validation error takes precedence over a conflict.
       resolver.checkApplicable(
           resolver.resolveFiles(change, base.root(), base.root(), _ -> {}), base.root());
       return new Settled(new LandResult.Conflict(conflicts));
     }
-    // Without conflicts the tip agrees with the base at these paths, and its trees are in memory.
-    TreeId root = baseSequence <= tip.sequence() ? tip.root() : base.root();
+    TreeId root = target.selectRoot(base);
     Uploader.Staging staging = uploader.startStaging();
     List<FileChange> files = resolver.resolveFiles(change, base.root(), root, staging);
     resolver.checkApplicable(files, root);
@@ -116,12 +116,14 @@ final class LandPreparer {
     return acceptLand(paths, size, tip, List.of(commit), staging);
   }
 
-  private Verdict prepareStack(Caller caller, LandRequest.OfDraft request, Tip tip) {
+  private Verdict prepareStack(Caller caller, LandRequest.OfDraft request, LandTarget target) {
+    Tip tip = target.main();
     ChangesetId topId = request.draft();
     DraftStack stack = DraftStack.readStack(objects::readChangeset, topId);
     if (stack.drafts().isEmpty()) {
-      throw PitonException.invalidRequest("draft=" + topId + " is not a draft: it is on main");
+      throw PitonException.invalidRequest("draft=" + topId + " is not a draft: it has landed");
     }
+    target.checkStack(stack);
     // A draft that an earlier release stored has not passed the rules.
     StackPaths stackPaths =
         StackPaths.collectPaths(
@@ -136,14 +138,14 @@ final class LandPreparer {
     rules.checkRequiredPaths(
         stackPaths.requiredPaths(), stack.getTop().root(), stackPaths.filePaths(), tip);
     List<RepositoryPath> paths = stackPaths.listAllPaths();
-    List<RepositoryPath> conflicts = history.findConflicts(paths, stack.getBaseSequence(), tip);
+    List<RepositoryPath> conflicts = target.findConflicts(paths, stack.getBasePosition());
     // No draft becomes open again, so that conflict is permanent too.
     if (!conflicts.isEmpty()
         || request.requireOpen().stream()
             .anyMatch(id -> drafts.readRow(id).state() != DraftState.OPEN)) {
       return new Settled(new LandResult.Conflict(conflicts));
     }
-    stack.drafts().forEach(header -> checkLandable(header.id(), stack.getBaseSequence()));
+    stack.drafts().forEach(header -> checkLandable(header.id(), stack.getBasePosition(), target));
     Uploader.Staging staging = uploader.startStaging();
     if (request.squashMessage() != null) {
       ImportedCommit commit = squashStack(caller, stack, request.squashMessage(), staging);
@@ -184,9 +186,18 @@ final class LandPreparer {
     return acceptLand(paths, stackPaths.size(), tip, commits, staging);
   }
 
-  private void checkLandable(ChangesetId draft, long baseSequence) {
-    if (drafts.readRow(draft).state() != DraftState.OPEN) {
-      changes.readRecord(draft).checkLandable(draft, baseSequence, objects::readChangeset);
+  private void checkLandable(ChangesetId draft, long basePosition, LandTarget target) {
+    DraftIndex.Row row = drafts.readRow(draft);
+    if (row.state() != DraftState.OPEN) {
+      changes.readRecord(draft).checkLandable(draft, basePosition, objects::readChangeset);
+    }
+    // A second land in one history is a conflict instead.
+    ChangesetId landedAs = row.landedAs();
+    if (landedAs != null
+        && (target.branch() != null || objects.readChangeset(landedAs).isOnBranch())) {
+      throw PitonException.invalidRequest(
+          "draft=%s has already landed as changeset=%s; piton cherry-pick copies that"
+              .formatted(draft, landedAs));
     }
   }
 
@@ -265,21 +276,31 @@ final class LandPreparer {
    * The sequencer validates the paths, since each commit applies to the trees of the previous one.
    */
   private Verdict prepareImport(Caller caller, LandRequest.OfImport request, Tip tip) {
-    caller.checkIsAdmin();
-    Limits.checkLimit(
-        "commits size_bytes",
-        new Encoder().writeList(request.commits(), ImportedCommit::writeTo).getSizeBytes(),
-        MAX_IMPORT_BYTES);
+    checkImport(caller, request.commits());
     if (!request.expectedTip().equals(tip.changeset())) {
       return new Settled(new LandResult.Conflict(List.of()));
     }
-    objects.prefetchTrees(
-        tip.root(), request.commits().stream().map(ImportedCommit::files).toList());
+    List<ImportedCommit> commits = resolveImport(caller, request.commits(), tip.root());
+    return new Accepted(
+        new PreparedLand(
+            List.of(), 0, tip, commits, uploader.startStaging().commitBulk(0), true, List.of()));
+  }
+
+  static void checkImport(Caller caller, List<ImportedCommit> commits) {
+    caller.checkIsAdmin();
+    Limits.checkLimit(
+        "commits size_bytes",
+        new Encoder().writeList(commits, ImportedCommit::writeTo).getSizeBytes(),
+        MAX_IMPORT_BYTES);
+  }
+
+  /** Checks what {@code imported} refer to, and returns them with the caller as their subject. */
+  List<ImportedCommit> resolveImport(Caller caller, List<ImportedCommit> imported, TreeId root) {
+    objects.prefetchTrees(root, imported.stream().map(ImportedCommit::files).toList());
     // Each file costs a random read, and nothing else of an import overlaps with this check.
-    request.commits().parallelStream().forEach(this::checkReferences);
-    Uploader.Staging staging = uploader.startStaging();
+    imported.parallelStream().forEach(this::checkReferences);
     List<ImportedCommit> commits = new ArrayList<>();
-    for (ImportedCommit commit : request.commits()) {
+    for (ImportedCommit commit : imported) {
       Description source = commit.description();
       commits.add(
           new ImportedCommit(
@@ -294,8 +315,7 @@ final class LandPreparer {
                   source.extensions()),
               commit.files()));
     }
-    return new Accepted(
-        new PreparedLand(List.of(), 0, tip, commits, staging.commitBulk(0), true, List.of()));
+    return commits;
   }
 
   private void checkReferences(ImportedCommit commit) {
@@ -314,9 +334,9 @@ final class LandPreparer {
           if (file.copySource()
                   instanceof FileChange.CopySource(RepositoryPath _, ChangesetId sourceId)
               && sourceId != null
-              && objects.readChangeset(sourceId).isDraft()) {
+              && !objects.readChangeset(sourceId).isOnMain()) {
             throw PitonException.invalidRequest(
-                "copy source changeset=" + sourceId + " is a draft");
+                "copy source changeset=" + sourceId + " is not on main");
           }
         });
     if (!commit.files().pages().isEmpty() && !canonicalList.finishList().equals(commit.files())) {

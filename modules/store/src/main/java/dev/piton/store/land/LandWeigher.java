@@ -43,6 +43,7 @@ final class LandWeigher {
   /** Returns 0 if {@code request} names a draft that this replica lacks. */
   long computeWeight(LandRequest request) {
     return switch (request) {
+      case LandRequest.OnBranch land -> computeWeight(land.request());
       case LandRequest.OfChange land ->
           measureWithinLimits(() -> ChangeSize.measureChange(land.change()), 1);
       case LandRequest.OfDraft land -> weighStack(land);

@@ -6,6 +6,7 @@ import dev.piton.api.LandRejections;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.api.Policy;
+import dev.piton.api.Ref;
 import dev.piton.api.Tip;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Digest;
@@ -39,13 +40,16 @@ final class LeaderLander implements AutoCloseable {
   private static final class Attempt {
     private final CompletableFuture<Void> completion = new CompletableFuture<>();
     private volatile long checkedSequence = Long.MAX_VALUE;
+    private @Nullable Ref checkedBranch;
     private OptionalLong checkedTerm = OptionalLong.empty();
     private CompletableFuture<?> lastSubmission = CompletableFuture.completedFuture(null);
   }
 
   private record LargeConflict(Digest key, Digest fingerprint, LandResult result) {}
 
+  private final Storage storage;
   private final MainTable main;
+  private final BranchWriter branchWriter;
   private final LogClient logClient;
   private final Admission admission;
   private final ObjectTable objects;
@@ -69,11 +73,14 @@ final class LeaderLander implements AutoCloseable {
       Storage storage,
       LogClient logClient,
       LandPreparer preparer,
+      BranchWriter branchWriter,
       Uploader uploader,
       Admission admission,
       ChangeLocks changeLocks,
       StoreCounters counters) {
+    this.storage = storage;
     this.main = storage.getMain();
+    this.branchWriter = branchWriter;
     this.logClient = logClient;
     this.admission = admission;
     this.objects = storage.getObjects();
@@ -99,7 +106,10 @@ final class LeaderLander implements AutoCloseable {
     try {
       Runnable release = admission.admitWrite(weight);
       var _ = attempt.completion.thenRun(release);
-      if (request instanceof LandRequest.OfDraft land) {
+      if (request instanceof LandRequest.OnBranch land) {
+        var _ = attempt.completion.thenRun(branchWriter.lockBranch(land.branch(), deadline));
+      }
+      if (request.withoutBranch() instanceof LandRequest.OfDraft land) {
         lockChanges(land, attempt);
       }
       return runAttempt(caller, request, key, attempt, Admission.isLarge(weight), deadline);
@@ -163,7 +173,7 @@ final class LeaderLander implements AutoCloseable {
         verdict = evaluateRequest(caller, request, key, fingerprint, attempt);
         if (verdict instanceof LandPreparer.Accepted(PreparedLand accepted)) {
           // Staging can fail on stale state too: the checked tip may precede the land's base.
-          land = stageIfLarge(accepted, key, attempt);
+          land = attempt.checkedBranch != null ? accepted : stageIfLarge(accepted, key, attempt);
         }
       } catch (PitonException e) {
         if (isStateCurrent || e.getCode().isTransient()) {
@@ -182,8 +192,13 @@ final class LeaderLander implements AutoCloseable {
                 policy,
                 land,
                 new CompletableFuture<>());
+        if (attempt.checkedBranch == null) {
+          sequencer.submitLand(queued);
+        } else {
+          branchWriter.submitLand(queued, attempt.checkedBranch);
+        }
         attempt.lastSubmission = queued.outcome();
-        LandResult result = sequenceLand(queued, deadline);
+        LandResult result = awaitOutcome(queued, deadline);
         if (result != null) {
           return result;
         }
@@ -210,6 +225,10 @@ final class LeaderLander implements AutoCloseable {
     // The tip is read before the key, so a key that is absent below was unused through this tip.
     Tip tip = logClient.getTip();
     attempt.checkedSequence = tip.sequence();
+    attempt.checkedBranch =
+        request instanceof LandRequest.OnBranch land
+            ? storage.getRefs().readBranch(land.branch())
+            : null;
     MainTable.KeyRecord landed = main.findKeyRecord(key);
     if (landed == null) {
       LargeConflict conflict = lastLargeConflict.get();
@@ -217,7 +236,8 @@ final class LeaderLander implements AutoCloseable {
               && conflict.key().equals(key)
               && conflict.fingerprint().equals(fingerprint)
           ? new LandPreparer.Settled(conflict.result())
-          : preparer.prepareLand(caller, request, tip);
+          : preparer.prepareLand(
+              caller, request, new LandTarget(storage, tip, attempt.checkedBranch));
     }
     if (!landed.fingerprint().equals(fingerprint)) {
       throw PitonException.invalidRequest(
@@ -225,8 +245,7 @@ final class LeaderLander implements AutoCloseable {
               + PitonException.quoteValue(request.idempotencyKey())
               + " was used for another change");
     }
-    return new LandPreparer.Settled(
-        new LandResult.Landed(main.readChangesetId(landed.sequence()), landed.sequence(), true));
+    return new LandPreparer.Settled(main.readReplay(landed));
   }
 
   /** Returns null if the land must be checked again. */
@@ -247,8 +266,7 @@ final class LeaderLander implements AutoCloseable {
   }
 
   /** Returns null if the land must be checked again. */
-  private @Nullable LandResult sequenceLand(QueuedLand queued, Deadline deadline) {
-    sequencer.submitLand(queued);
+  private static @Nullable LandResult awaitOutcome(QueuedLand queued, Deadline deadline) {
     try {
       if (!deadline.awaitCompletion(queued.outcome())) {
         return new LandResult.Unknown("a quorum of stores did not confirm the land in time");
@@ -257,7 +275,7 @@ final class LeaderLander implements AutoCloseable {
       return new LandResult.Unknown("the request was interrupted");
     }
     return switch (queued.outcome().join()) {
-      case QueuedLand.Landed(Tip tip) -> new LandResult.Landed(tip.changeset(), tip.sequence());
+      case QueuedLand.Landed landed -> landed.result();
       case QueuedLand.Recheck _ -> null;
       case QueuedLand.Rejected(RuntimeException error) -> throw error;
       case QueuedLand.Unknown _ -> new LandResult.Unknown("the leader changed during the land");

@@ -1,7 +1,7 @@
 package dev.piton.store.land;
 
+import dev.piton.api.LandResult;
 import dev.piton.api.Policy;
-import dev.piton.api.Tip;
 import dev.piton.model.Digest;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -22,7 +22,7 @@ record QueuedLand(
     CompletableFuture<Outcome> outcome) {
   sealed interface Outcome {}
 
-  record Landed(Tip tip) implements Outcome {}
+  record Landed(LandResult.Landed result) implements Outcome {}
 
   /** Not proposed, and the changesets that were ahead of it are no longer in flight. */
   record Recheck() implements Outcome {}

@@ -3,10 +3,13 @@ package dev.piton.store.land;
 import dev.piton.api.Caller;
 import dev.piton.api.ClusterVersion;
 import dev.piton.api.Deadline;
+import dev.piton.api.GitIndex;
 import dev.piton.api.LandRejections;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
+import dev.piton.api.RefService;
 import dev.piton.api.RequestContext;
+import dev.piton.api.ServiceRegistry;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
 import dev.piton.store.replication.LeaderRouter;
@@ -23,6 +26,7 @@ public final class ReplicaLander implements AutoCloseable {
   private final LogClient logClient;
   private final LandWeigher weigher;
   private final LeaderLander leaderLander;
+  private final BranchWriter branchWriter;
 
   public ReplicaLander(
       Storage storage,
@@ -37,11 +41,24 @@ public final class ReplicaLander implements AutoCloseable {
     this.logClient = logClient;
     this.weigher = new LandWeigher(storage.getObjects());
     LandPreparer preparer = new LandPreparer(storage, logClient, uploader);
+    this.branchWriter = new BranchWriter(storage, logClient, uploader, admission, preparer);
     this.leaderLander =
-        new LeaderLander(storage, logClient, preparer, uploader, admission, changeLocks, counters);
+        new LeaderLander(
+            storage, logClient, preparer, branchWriter, uploader, admission, changeLocks, counters);
+  }
+
+  /** Adds the writes of {@link RefService}. */
+  public void addHandlers(ServiceRegistry registry, GitIndex gitIndex) {
+    registry.addHandler(
+        RefService.CREATE,
+        (caller, creation) -> branchWriter.createRef(caller, creation, gitIndex));
+    registry.addHandler(RefService.IMPORT, branchWriter::importCommits);
   }
 
   public LandResult land(Caller caller, LandRequest request) {
+    if (request instanceof LandRequest.OnBranch) {
+      logClient.requireClusterVersion(ClusterVersion.V7, "a land on a branch");
+    }
     if (request instanceof LandRequest.OfDraft land && land.squashMessage() != null) {
       logClient.requireClusterVersion(ClusterVersion.V7, "a squash");
     }
@@ -74,7 +91,7 @@ public final class ReplicaLander implements AutoCloseable {
   }
 
   private long confirmWeight(LandRequest request, long estimatedWeight) {
-    if (estimatedWeight > 0 || !(request instanceof LandRequest.OfDraft)) {
+    if (estimatedWeight > 0 || !(request.withoutBranch() instanceof LandRequest.OfDraft)) {
       return estimatedWeight;
     }
     logClient.awaitReadIndex();
@@ -85,7 +102,8 @@ public final class ReplicaLander implements AutoCloseable {
       Caller caller, LandRequest request, long weight, Deadline deadline) {
     LandResult result =
         leaderLander.land(caller, request, confirmWeight(request, weight), deadline);
-    if (request instanceof LandRequest.OfDraft && result instanceof LandResult.Conflict conflict) {
+    if (request.withoutBranch() instanceof LandRequest.OfDraft
+        && result instanceof LandResult.Conflict conflict) {
       // These paths outlast the admission, and were not part of the request.
       conflict.paths().forEach(RequestContext.getCurrent()::addParsedPath);
     }

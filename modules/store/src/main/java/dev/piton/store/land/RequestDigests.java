@@ -28,6 +28,11 @@ final class RequestDigests {
     MessageDigest hasher = Digest.createHasher();
     Encoder header = new Encoder();
     switch (request) {
+      case LandRequest.OnBranch land ->
+          header
+              .writeByte(6)
+              .writeString(land.branch())
+              .writeDigest(computeFingerprint(land.request()));
       case LandRequest.OfChange(String _, Change change) -> {
         header
             .writeByte(1)

@@ -1,6 +1,7 @@
 package dev.piton.store.land;
 
 import dev.piton.model.RepositoryPath;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
@@ -43,5 +44,22 @@ final class SortedPaths {
       }
     }
     return false;
+  }
+
+  /** Sets the index of each of {@code paths} that overlaps {@code path}. */
+  static void markOverlaps(List<RepositoryPath> paths, RepositoryPath path, BitSet indexes) {
+    int index = Collections.binarySearch(paths, path);
+    for (int next = index < 0 ? -index - 1 : index;
+        next < paths.size() && paths.get(next).isWithin(path);
+        next++) {
+      indexes.set(next);
+    }
+    for (RepositoryPath ancestor = path; !ancestor.isRoot(); ) {
+      ancestor = ancestor.getParent();
+      int ancestorIndex = Collections.binarySearch(paths, ancestor);
+      if (ancestorIndex >= 0) {
+        indexes.set(ancestorIndex);
+      }
+    }
   }
 }

@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.DraftState;
 import dev.piton.api.DraftUpdate;
+import dev.piton.api.Lineage;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
+import dev.piton.model.Description;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
 import dev.piton.store.storage.DraftIndex.Row;
@@ -49,7 +51,7 @@ public final class ChangeRules {
     for (Row row : listCoveredRows(draft)) {
       if (row.state() == DraftState.LANDED
           && (row.number() >= draft.number()
-              || hasLandedAfter(row, readBaseSequence(draft.id())))) {
+              || hasLandedAfter(row, readBasePosition(draft.id())))) {
         return PitonException.invalidRequest(
             "draft=" + draft.id() + " has landed as changeset=" + row.landedAs());
       }
@@ -109,7 +111,7 @@ public final class ChangeRules {
             // A draft that landed through its rebase remains a valid parent of other drafts.
             .filter(row ->
                 landedRows.stream()
-                    .noneMatch(landed -> hasLandedAfter(landed, readBaseSequence(row.id()))))
+                    .noneMatch(landed -> hasLandedAfter(landed, readBasePosition(row.id()))))
             .limit(DraftIndexWriter.EVENT_IDS_PER_ENTRY - 1);
     return Stream.concat(otherRows, Stream.of(draft))
         .sorted(Comparator.comparingLong(Row::number))
@@ -127,7 +129,7 @@ public final class ChangeRules {
     if (replacements.isEmpty()) {
       return;
     }
-    long baseSequence = readBaseSequence(replacements.getFirst().draft());
+    long basePosition = readBasePosition(replacements.getFirst().draft());
     // The index lacks the rows of this entry, and a stack can hold two drafts of one change.
     Map<ChangesetId, ChangesetId> newestDrafts = new HashMap<>();
     for (DraftUpdate.Replacement replacement : replacements) {
@@ -143,7 +145,7 @@ public final class ChangeRules {
         writer.setState(previous, DraftState.SUPERSEDED, null);
       }
       if (index.listChangeRows(change).stream()
-          .anyMatch(row -> hasLandedAfter(row, baseSequence))) {
+          .anyMatch(row -> hasLandedAfter(row, basePosition))) {
         writer.setState(draft, DraftState.SUPERSEDED, null);
       }
     }
@@ -154,7 +156,7 @@ public final class ChangeRules {
     writer.supersedeOpenDrafts(
         index.readRow(dropped.source()).change(),
         draft ->
-            draft.equals(dropped.source()) || readBaseSequence(draft) < dropped.baseSequence());
+            draft.equals(dropped.source()) || readBasePosition(draft) < dropped.baseSequence());
   }
 
   /**
@@ -170,24 +172,32 @@ public final class ChangeRules {
         .anyMatch(row ->
             row.number() > draft.number()
                 || (row.state() == DraftState.LANDED
-                    && hasLandedAfter(row, readBaseSequence(draft.id()))));
+                    && hasLandedAfter(row, readBasePosition(draft.id()))));
   }
 
-  boolean hasLandedAfter(Row row, long sequence) {
-    return row.landedAs() != null
-        && objects.readChangeset(row.landedAs()).getLandedSequence() > sequence;
+  boolean hasLandedAfter(Row row, long position) {
+    return row.landedAs() != null && objects.readChangeset(row.landedAs()).getPosition() > position;
   }
 
   private String readSubject(ChangesetId draft) {
     return objects.readChangeset(draft).description().subject();
   }
 
-  private long readBaseSequence(ChangesetId draft) {
+  private long readBasePosition(ChangesetId draft) {
     Changeset changeset = objects.readChangeset(draft);
     while (changeset.isDraft()) {
       changeset = objects.readChangeset(requireNonNull(changeset.parent()));
     }
-    return changeset.getLandedSequence();
+    return changeset.getPosition();
+  }
+
+  /** Returns the drafts that land as the changeset of {@code description}, lowest first. */
+  public List<ChangesetId> listLandedDrafts(Description description, boolean maySquash) {
+    ChangesetId draft = description.draft();
+    if (draft == null) {
+      return List.of();
+    }
+    return maySquash && Lineage.isSquash(description) ? listStackDrafts(draft) : List.of(draft);
   }
 
   /** Returns {@code top} and the drafts below it, lowest first. */

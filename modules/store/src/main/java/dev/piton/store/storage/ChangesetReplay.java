@@ -3,6 +3,7 @@ package dev.piton.store.storage;
 import static dev.piton.store.storage.Findings.requireEqual;
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.model.BranchLink;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Decoder;
@@ -67,11 +68,17 @@ final class ChangesetReplay {
             changeset.files().iterateFiles(objects::readObject),
             (object, tree) -> {
               treeCheck.accept(object.id());
-              if (!changeset.isDraft()) {
+              if (changeset.isOnMain()) {
                 cacheTree((TreeId) object.id(), tree);
               }
             });
     requireEqual("root", changeset.root(), root);
+    if (changeset.isOnBranch()) {
+      requireEqual(
+          "branch link",
+          BranchLink.of(changeset),
+          BranchLink.ofChild(requireNonNull(changeset.parent()), objects::readChangeset));
+    }
   }
 
   /** The editor reads a tree in order to replace it. */

@@ -2,6 +2,7 @@ package dev.piton.store.storage;
 
 import dev.piton.api.ClusterVersion;
 import dev.piton.api.HistoryId;
+import dev.piton.api.LandResult;
 import dev.piton.api.Tip;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Decoder;
@@ -14,8 +15,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Main's tip, its sequence table, the idempotency keys and the applied index. Thread-safe. */
 public final class MainTable {
-  /** The outcome of a land: the fingerprint of its request, and its top changeset's sequence. */
-  public record KeyRecord(Digest fingerprint, long sequence) {}
+  /**
+   * The outcome of a land: the fingerprint of its request, and its top changeset's sequence.
+   *
+   * @param branchTip the top changeset, if the sequence is {@link LandResult.Landed#ON_BRANCH}
+   */
+  public record KeyRecord(Digest fingerprint, long sequence, @Nullable ChangesetId branchTip) {
+    public KeyRecord(Digest fingerprint, long sequence) {
+      this(fingerprint, sequence, null);
+    }
+  }
 
   private final Database database;
 
@@ -40,7 +49,21 @@ public final class MainTable {
     byte[] value = database.readValue(Column.LOOKUPS, Keys.encodeIdempotencyKey(key));
     return value == null
         ? null
-        : Decoder.decodeAll(value, input -> new KeyRecord(input.readDigest(), input.readVarint()));
+        : Decoder.decodeAll(
+            value,
+            input ->
+                new KeyRecord(
+                    input.readDigest(),
+                    input.readVarint(),
+                    input.hasRemaining() ? input.readChangesetId() : null));
+  }
+
+  /** Returns the response to a repetition of the land of {@code record}. */
+  public LandResult.Landed readReplay(KeyRecord record) {
+    return new LandResult.Landed(
+        record.branchTip() != null ? record.branchTip() : readChangesetId(record.sequence()),
+        record.sequence(),
+        true);
   }
 
   /** Only release 0.6.0 reads this record, in a snapshot. */
@@ -117,6 +140,9 @@ public final class MainTable {
   public void addKeyRecord(WriteBuffer buffer, Digest key, KeyRecord keyRecord) {
     Encoder value =
         new Encoder(48).writeDigest(keyRecord.fingerprint()).writeVarint(keyRecord.sequence());
+    if (keyRecord.branchTip() != null) {
+      value.writeDigest(keyRecord.branchTip().digest());
+    }
     buffer.addRecord(Column.LOOKUPS, Keys.encodeIdempotencyKey(key), value.toByteArray());
   }
 

@@ -164,7 +164,7 @@ public final class ObjectTable implements TreeSource {
     return encoded == null ? null : new StoredObject(id, encoded);
   }
 
-  boolean hasObject(ObjectId id) {
+  public boolean hasObject(ObjectId id) {
     return store.findEncoded(id) != null;
   }
 

@@ -9,6 +9,7 @@ import dev.piton.model.Encoder;
 import dev.piton.model.ObjectId;
 import dev.piton.model.Text;
 import dev.piton.model.TreeValue;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -63,6 +64,24 @@ public final class ReferenceIndex {
   }
 
   /**
+   * Lists the changesets of a branch among the drafts, since neither has a sequence. The last has
+   * the entry's own key, and the key of each ancestor extends that.
+   */
+  public void addBranchChangesets(WriteBuffer buffer, long index, List<ChangesetId> ids) {
+    addDraft(buffer, index, ids.getLast());
+    for (int ordinal = 0; ordinal < ids.size() - 1; ordinal++) {
+      byte[] prefix = Keys.encodeDraft(index);
+      buffer.addRecord(
+          Column.MAIN,
+          ByteBuffer.allocate(prefix.length + Short.BYTES)
+              .put(prefix)
+              .putShort((short) ordinal)
+              .array(),
+          ids.get(ordinal).digest().toBytes());
+    }
+  }
+
+  /**
    * A result of false covers only what had been applied before the last {@link #indexNext} failed.
    */
   public boolean isReferenced(ObjectId id) {
@@ -83,6 +102,9 @@ public final class ReferenceIndex {
           RecordStreams.findRecord(
               database, Column.MAIN, Keys.DRAFT_PREFIX, Keys.encodeDraft(cursor.draftIndex() + 1));
       if (draft != null) {
+        RecordStreams.streamRecords(database, Column.MAIN, draft.key())
+            .skip(1)
+            .forEach(lower -> indexChangeset(new Decoder(lower.value()).readChangesetId(), cursor));
         indexChangeset(
             new Decoder(draft.value()).readChangesetId(),
             new Cursor(cursor.sequence(), Keys.decodeNumber(draft.key())));

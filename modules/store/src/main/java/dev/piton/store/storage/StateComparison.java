@@ -4,6 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.DraftService;
 import dev.piton.api.DraftState;
+import dev.piton.api.Ref;
+import dev.piton.api.RefName;
+import dev.piton.api.RefService;
 import dev.piton.api.Repository;
 import dev.piton.api.Tip;
 import dev.piton.api.Want;
@@ -19,10 +22,12 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -30,9 +35,9 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * Checks that another copy of the state has every acknowledged write of a database: its lands, its
- * listed drafts, their abandonments and its uploads. A copy at a later log index has them, unless a
- * release before 0.3.0 has made the stores differ.
+ * Checks that another copy of the state has every acknowledged write of a database: its lands,
+ * refs, listed drafts, their abandonments and its uploads. A copy at a later log index has them,
+ * unless a release before 0.3.0 has made the stores differ.
  */
 public final class StateComparison {
   private static final int DRAFT_INDEX_VERSION = 3;
@@ -53,6 +58,8 @@ public final class StateComparison {
 
   private interface Copy {
     boolean hasLand(Tip tip);
+
+    Stream<Ref> streamRefs();
 
     /** Returns those of {@code ids} that are listed. */
     Stream<Draft> findDrafts(List<ChangesetId> ids);
@@ -107,6 +114,7 @@ public final class StateComparison {
                   .gather(Gatherers.windowFixed(DraftService.MAX_STATUS_COUNT))
                   .flatMap(drafts -> describeMissingDrafts(drafts, copy))
                   .findFirst()
+                  .or(() -> describeMissingRef(database, copy))
                   .or(() ->
                       copy.findMissingUpload(openUploads(database).streamUploads())
                           .map(upload -> "upload " + upload.id().describe()));
@@ -116,6 +124,26 @@ public final class StateComparison {
     if (missingWrite.isPresent()) {
       throw new MissingWriteException(copyName, missingWrite.get());
     }
+  }
+
+  /** No entry deletes a ref, and only a move raises its version. */
+  private static Optional<String> describeMissingRef(Database database, Copy copy) {
+    Map<RefName, Ref> missing = new TreeMap<>();
+    new RefTable(database).streamRefs().forEach(ref -> missing.put(ref.name(), ref));
+    if (!missing.isEmpty()) {
+      copy.streamRefs()
+          .forEach(found ->
+              missing.computeIfPresent(
+                  found.name(),
+                  (_, own) ->
+                      found.equals(own)
+                              || (found.version() > own.version()
+                                  && !found.changeset().equals(found.start())
+                                  && found.start().equals(own.start()))
+                          ? null
+                          : own));
+    }
+    return missing.keySet().stream().findFirst().map(RefName::describe);
   }
 
   /** No entry unlists a draft or ends its abandonment. */
@@ -152,6 +180,11 @@ public final class StateComparison {
 
   private record SnapshotCopy(Database database, long localCollectionCount) implements Copy {
     @Override
+    public Stream<Ref> streamRefs() {
+      return new RefTable(database).streamRefs();
+    }
+
+    @Override
     public boolean hasLand(Tip tip) {
       return Arrays.equals(
           database.readValue(Column.MAIN, Keys.encodeSequence(tip.sequence())),
@@ -181,6 +214,11 @@ public final class StateComparison {
   }
 
   private record PeerCopy(Repository peer) implements Copy {
+    @Override
+    public Stream<Ref> streamRefs() {
+      return RefService.listRefs(peer, "").stream();
+    }
+
     @Override
     public boolean hasLand(Tip tip) {
       return isFound(() -> peer.resolveSequence(tip.sequence()))

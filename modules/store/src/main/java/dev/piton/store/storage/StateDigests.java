@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 final class StateDigests {
   private StateDigests() {}
 
-  /** Covers the tip, the drafts with their states, and the ids of the uploads. */
+  /** Covers the tip, the refs, the drafts with their states, and the ids of the uploads. */
   static String computeDigest(Storage storage) {
     MessageDigest digest;
     try {
@@ -26,6 +26,7 @@ final class StateDigests {
     Database database = storage.getDatabase();
     RecordStreams.streamRecords(database, Column.MAIN, Keys.DRAFT_PREFIX).forEach(addRecord);
     RecordStreams.streamRecords(database, Column.MAIN, Keys.CHANGE_PREFIX).forEach(addRecord);
+    RecordStreams.streamRecords(database, Column.MAIN, RefTable.PREFIX).forEach(addRecord);
     RecordStreams.streamRecords(database, Column.DRAFTS, DraftKeys.STATE_BLOCK_PREFIX)
         .forEach(addRecord);
     RecordStreams.streamRecords(database, Column.LOOKUPS, Keys.UPLOAD_PREFIX)

@@ -27,6 +27,7 @@ public final class Storage implements AutoCloseable {
   private final GitCommitIndex gitCommits;
   private final GitTable git;
   private final DraftIndex drafts;
+  private final RefTable refs;
   private final BlameTable blame;
   private final UploadTable uploads;
   private final ReferenceIndex references;
@@ -48,6 +49,7 @@ public final class Storage implements AutoCloseable {
     this.gitCommits = new GitCommitIndex(database, main, objects);
     this.git = new GitTable(database, objects);
     this.drafts = new DraftIndex(database);
+    this.refs = new RefTable(database);
     this.blame = new BlameTable(database);
     this.uploads = new UploadTable(database, objects);
     this.references = new ReferenceIndex(database, main, objects);
@@ -126,6 +128,10 @@ public final class Storage implements AutoCloseable {
 
   public PolicyTable getPolicies() {
     return new PolicyTable(database);
+  }
+
+  public RefTable getRefs() {
+    return refs;
   }
 
   public BlameTable getBlames() {

@@ -205,6 +205,10 @@ public final class StorageVerifier {
     List<Runnable> tasks = new ArrayList<>();
     tasks.add(this::replayDraftEvents);
     tasks.add(this::rebuildMainIndexes);
+    tasks.add(() ->
+        findings.runCheck(
+            () -> "the refs",
+            () -> actual.getRefs().verifyRefs(objects, actual.getGit().openRecords())));
     tasks.add(() -> verifyRecords(Column.LOOKUPS, Keys.UPLOAD_PREFIX, this::verifyUpload));
     tasks.add(
         () -> verifyRecords(Column.LOOKUPS, Keys.IDEMPOTENCY_PREFIX, this::verifyIdempotencyKey));
@@ -441,8 +445,8 @@ public final class StorageVerifier {
   }
 
   private void verifyListed(ChangesetId id, Changeset changeset, boolean isListedDraft) {
-    if (changeset.isDraft()) {
-      draftCount.increment();
+    if (!changeset.isOnMain()) {
+      draftCount.add(changeset.isDraft() ? 1 : 0);
       Decoder.check(isListedDraft, "the list of drafts lacks it");
     } else {
       requireEqual(
@@ -508,7 +512,13 @@ public final class StorageVerifier {
 
   private void verifyIdempotencyKey(KeyValue record) {
     Digest key = Digest.fromBytes(record.key(), 1);
-    long sequence = requireNonNull(actual.getMain().findKeyRecord(key)).sequence();
+    MainTable.KeyRecord land = requireNonNull(actual.getMain().findKeyRecord(key));
+    if (land.branchTip() != null) {
+      Decoder.check(
+          objects.readChangeset(land.branchTip()).isOnBranch(), "its changeset is on no branch");
+      return;
+    }
+    long sequence = land.sequence();
     Decoder.check(
         sequence > 0 && sequence <= tipSequence, "sequence=" + sequence + " is not on main");
   }

@@ -1,5 +1,6 @@
 package dev.piton.store.storage;
 
+import dev.piton.api.RefName;
 import dev.piton.io.FileOperations;
 import dev.piton.model.BlobRef;
 import dev.piton.model.ChangesetId;
@@ -94,6 +95,10 @@ public final class WriteRetention implements AutoCloseable {
 
   public boolean hasObject(ObjectId id) {
     return snapshotObjects.hasObject(id);
+  }
+
+  public boolean hasRef(RefName name) {
+    return new RefTable(snapshot).findRef(name) != null;
   }
 
   public boolean hasListedDraft(ChangesetId id) {

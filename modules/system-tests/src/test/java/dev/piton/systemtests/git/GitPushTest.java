@@ -2,10 +2,7 @@ package dev.piton.systemtests.git;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.piton.systemtests.harness.Distribution;
-import dev.piton.systemtests.harness.HttpApi;
 import dev.piton.systemtests.harness.TestCluster;
-import dev.piton.systemtests.harness.TestCommand;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
@@ -109,12 +106,8 @@ class GitPushTest {
     assertThat(runScript("git rev-list --count HEAD")).isEqualTo("1");
   }
 
-  private static String getUrl(String tier) {
-    if (tier.equals("socket")) {
-      return "piton::/git/repo.git";
-    }
-    HttpApi api = CLUSTER.getApi(CLUSTER.getNodes(tier).getFirst());
-    return api.url().replace("://", "://any:" + api.token() + "@") + "/git/repo.git";
+  private String getUrl(String tier) {
+    return new GitShell(CLUSTER, directory).getUrl(tier);
   }
 
   private static String readState(String draft) {
@@ -126,24 +119,6 @@ class GitPushTest {
   }
 
   private String runScript(String script) {
-    return TestCommand.of("bash", "-o", "pipefail", "-ec", script)
-        .inDirectory(directory)
-        .withVariables(CLUSTER.getClientVariables())
-        .withVariable("PITON_URL", String.valueOf(CLUSTER.getFirstHost().socketUrl()))
-        .withVariable(
-            "PATH", Distribution.getExecutable().getParent() + ":" + System.getenv("PATH"))
-        .withVariables(
-            Map.of(
-                "GIT_CONFIG_GLOBAL", "/dev/null",
-                "GIT_TERMINAL_PROMPT", "0",
-                "GIT_ALLOW_PROTOCOL", "http:piton",
-                "GIT_AUTHOR_NAME", "A",
-                "GIT_AUTHOR_EMAIL", "a@example.com",
-                "GIT_COMMITTER_NAME", "C",
-                "GIT_COMMITTER_EMAIL", "c@example.com",
-                "no_proxy", "*"))
-        .runSuccessfully()
-        .getStdout()
-        .strip();
+    return new GitShell(CLUSTER, directory).runScript(script);
   }
 }

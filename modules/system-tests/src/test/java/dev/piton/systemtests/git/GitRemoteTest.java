@@ -83,7 +83,8 @@ class GitRemoteTest {
 
     assertThat(readFailure("git ls-remote " + url.replace("://", "://any:wrong@")))
         .contains("remote: piton: ", "Authentication failed");
-    assertThat(readFailure("git -C clone push origin HEAD:other")).contains("refs/for/main");
+    assertThat(readFailure("git -C clone push origin HEAD:refs/notes/other"))
+        .contains("refs/for/main");
     assertThat(readFailure("git -C clone fetch origin " + "1".repeat(40))).contains("not our ref");
     assertThat(readFailure("git ls-remote piton::/git/view/absent")).contains("does not exist");
     assertThat(readFailure("PITON_TOKEN=wrong git ls-remote piton::/git/repo")).contains("piton: ");

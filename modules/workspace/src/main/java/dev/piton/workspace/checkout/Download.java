@@ -324,7 +324,7 @@ public final class Download implements AutoCloseable {
           throw PrefetchedTrees.createAbsentPathError(changeset, path);
         }
       }
-      return new Base(changeset, requireNonNull(header).sequence());
+      return Base.of(changeset, requireNonNull(header), revision);
     }
   }
 }

@@ -167,8 +167,8 @@ public final class Amendments {
   private static void checkAmendable(
       Repository repository, ChangeRecord record, ChangesetId draft) {
     DraftStatus status = record.getStatus(draft);
-    long baseSequence = DraftStack.readStack(repository, status.draft()).getBaseSequence();
-    if (!status.landings().isEmpty() && status.landings().getLast().sequence() > baseSequence) {
+    long basePosition = DraftStack.readStack(repository, status.draft()).getBasePosition();
+    if (!status.landings().isEmpty() && status.landings().getLast().position() > basePosition) {
       throw new WorkspaceException(
           "draft=%s has already landed as %s; run piton rebase, then commit without --amend"
               .formatted(status.draft(), status.landings().getLast().changeset()));

@@ -49,11 +49,12 @@ final class ChangeBuilder {
     workspace.checkPathsExist(request.paths(), status.scan());
     checkChanges(workspace, status, request);
     return new Change(
-        workspace.getState().base().changeset(),
-        request.author(),
-        Objects.requireNonNull(request.message()),
-        buildEdits(workspace, status, request.caller(), status.scan().changes()),
-        request.requireUnchanged());
+            workspace.getState().base().changeset(),
+            request.author(),
+            Objects.requireNonNull(request.message()),
+            buildEdits(workspace, status, request.caller(), status.scan().changes()),
+            request.requireUnchanged())
+        .withBranch(workspace.getState().base().branch());
   }
 
   static void checkChanges(Workspace workspace, WorkspaceStatus status, CommitRequest request) {

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param isResolved confirms that the unresolved paths were reviewed
  * @param paths only the local changes at or below these are committed; empty for all
  * @param isSquash whether a land combines the stack into one changeset with {@code message}
+ * @param branch where a land goes instead of the workspace's own branch; null for that
  */
 public record CommitRequest(
     Caller caller,
@@ -29,7 +30,8 @@ public record CommitRequest(
     List<RepositoryPath> requireUnchanged,
     boolean isResolved,
     List<RepositoryPath> paths,
-    boolean isSquash) {
+    boolean isSquash,
+    @Nullable String branch) {
   private static final Pattern JWT =
       Pattern.compile("[^.]+\\.((?:[\\w-]{4})*+(?:[\\w-]{2,3})?)\\.[^.]+");
 
@@ -44,7 +46,7 @@ public record CommitRequest(
       List<RepositoryPath> requireUnchanged,
       boolean isResolved,
       List<RepositoryPath> paths) {
-    this(caller, author, message, requireUnchanged, isResolved, paths, false);
+    this(caller, author, message, requireUnchanged, isResolved, paths, false, null);
   }
 
   /** Commits every local change. */
@@ -59,12 +61,17 @@ public record CommitRequest(
 
   CommitRequest withCaller(Caller newCaller) {
     return new CommitRequest(
-        newCaller, author, message, requireUnchanged, isResolved, paths, isSquash);
+        newCaller, author, message, requireUnchanged, isResolved, paths, isSquash, branch);
   }
 
   public CommitRequest withSquash(boolean newIsSquash) {
     return new CommitRequest(
-        caller, author, message, requireUnchanged, isResolved, paths, newIsSquash);
+        caller, author, message, requireUnchanged, isResolved, paths, newIsSquash, branch);
+  }
+
+  public CommitRequest withBranch(@Nullable String newBranch) {
+    return new CommitRequest(
+        caller, author, message, requireUnchanged, isResolved, paths, isSquash, newBranch);
   }
 
   /** Equal for a command and its rerun. */
@@ -77,6 +84,9 @@ public record CommitRequest(
     }
     if (isSquash) {
       encoder.writeBoolean(true);
+    }
+    if (branch != null) {
+      encoder.writeByte(2).writeString(branch);
     }
     return Digest.compute(encoder.toByteArray()).toString();
   }

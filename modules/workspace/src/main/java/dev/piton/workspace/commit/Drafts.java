@@ -261,7 +261,7 @@ public final class Drafts {
     }
     Repository repository = workspace.getRepository();
     Changeset changeset = repository.readChangeset(draft);
-    while (!paths.isEmpty() && changeset.sequence() == null) {
+    while (!paths.isEmpty() && changeset.isDraft()) {
       changeset = repository.readChangeset(requireNonNull(changeset.parent()));
       PathValues values = new PathValues(repository, changeset.root());
       values.loadPaths(paths);

@@ -1,12 +1,15 @@
 package dev.piton.workspace.commit;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.piton.api.Blobs;
 import dev.piton.api.Change;
 import dev.piton.api.FileEdit;
-import dev.piton.api.HistoryQuery;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.api.Repository;
+import dev.piton.api.Revision;
+import dev.piton.merge.LandedHistory;
 import dev.piton.model.BlobId;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
@@ -16,21 +19,23 @@ import dev.piton.model.PitonException;
 import java.time.OffsetDateTime;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Finds on main a land whose key cannot be repeated, because it belongs to another subject. */
+/** Finds a land whose key cannot be repeated, because it belongs to another subject. */
 public final class EarlierLands {
   private EarlierLands() {}
 
   /** Returns the changeset as which {@code request} has landed, as a replay, or null. */
   public static LandResult.@Nullable Landed findLand(Repository repository, LandRequest request) {
     try {
-      return switch (request) {
-        case LandRequest.OfDraft land -> findDraft(repository, land.draft());
-        case LandRequest.OfChange land -> findChange(repository, land.change());
-        case LandRequest.OfImport _ -> null;
+      return switch (request.withoutBranch()) {
+        case LandRequest.OfDraft land -> findDraft(repository, land.draft(), request.findBranch());
+        case LandRequest.OfChange land ->
+            findChange(repository, land.change(), request.findBranch());
+        case LandRequest.OfImport _, LandRequest.OnBranch _ -> null;
       };
     } catch (PitonException e) {
       if (e.getCode() != ErrorCode.NOT_FOUND) {
@@ -56,11 +61,14 @@ public final class EarlierLands {
         .orElse(null);
   }
 
-  private static LandResult.@Nullable Landed findDraft(Repository repository, ChangesetId draft) {
+  private static LandResult.@Nullable Landed findDraft(
+      Repository repository, ChangesetId draft, @Nullable String branch) {
     return repository.getDrafts().readStatuses(List.of(draft)).stream()
         .flatMap(status -> status.landings().stream())
         .filter(landing -> landing.draft().equals(draft))
-        .map(landing -> new LandResult.Landed(landing.changeset(), landing.sequence(), true))
+        .filter(landing ->
+            Objects.equals(branch, repository.readChangeset(landing.changeset()).findBranch()))
+        .map(landing -> readReplay(repository, landing.changeset()))
         .findFirst()
         .orElse(null);
   }
@@ -68,21 +76,23 @@ public final class EarlierLands {
   /**
    * By the conflict rule, only the first changeset after the base that touches a file can be it.
    */
-  private static LandResult.@Nullable Landed findChange(Repository repository, Change change) {
-    long baseSequence = repository.readChangeset(change.base()).getLandedSequence();
-    long tipSequence = repository.readMain().sequence();
-    if (tipSequence <= baseSequence) {
-      return null;
-    }
-    HistoryQuery query =
-        new HistoryQuery(
-            List.of(change.files().getFirst().path()), baseSequence, tipSequence, false, 1);
-    return repository.readHistory(query).stream()
-        .filter(
-            entry -> isSameChange(repository, repository.readChangeset(entry.changeset()), change))
-        .map(entry -> new LandResult.Landed(entry.changeset(), entry.sequence(), true))
-        .findFirst()
-        .orElse(null);
+  private static LandResult.@Nullable Landed findChange(
+      Repository repository, Change change, @Nullable String branch) {
+    ChangesetId first =
+        LandedHistory.findFirstTouch(
+            repository,
+            Set.of(change.files().getFirst().path()),
+            repository.readChangeset(change.base()).getPosition(),
+            Revision.ofTip(branch).resolveId(repository));
+    return first != null && isSameChange(repository, repository.readChangeset(first), change)
+        ? readReplay(repository, first)
+        : null;
+  }
+
+  private static LandResult.Landed readReplay(Repository repository, ChangesetId id) {
+    Long sequence = repository.readChangeset(id).sequence();
+    return new LandResult.Landed(
+        id, requireNonNullElse(sequence, LandResult.Landed.ON_BRANCH), true);
   }
 
   static boolean isSameChange(Repository repository, Changeset changeset, Change change) {

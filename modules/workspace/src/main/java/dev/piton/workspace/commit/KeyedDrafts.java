@@ -18,6 +18,7 @@ import dev.piton.workspace.files.SystemCallException;
 import dev.piton.workspace.state.Base;
 import dev.piton.workspace.state.WorkspaceException;
 import dev.piton.workspace.update.UpdateRequest;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -75,13 +76,18 @@ public final class KeyedDrafts {
     Repository repository = workspace.getRepository();
     Changeset changeset = repository.readChangeset(result);
     ChangesetId parent = requireNonNull(changeset.parent());
-    Long parentSequence = repository.readChangeset(parent).sequence();
+
     boolean followsBase =
         parent.equals(base.changeset())
             || base.changeset().equals(Lineage.findPredecessor(changeset, Lineage.Kind.AMENDMENT))
-            || (base.sequence() == null
+            || (base.isDraft()
                 ? result.equals(EarlierLands.findLanding(repository, base.changeset()))
-                : parentSequence != null && parentSequence > base.sequence());
+                : Objects.equals(base.branch(), changeset.findBranch())
+                    && !repository.readChangeset(parent).isDraft()
+                    && repository.readChangeset(parent).getPosition()
+                        > (base.sequence() != null
+                            ? base.sequence()
+                            : repository.readChangeset(base.changeset()).getPosition()));
     if (followsBase
         && workspace.getState().pendingLand() == null
         && workspace.findPendingRebase() == null) {

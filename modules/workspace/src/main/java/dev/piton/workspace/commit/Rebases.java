@@ -75,8 +75,9 @@ public record Rebases(Workspace workspace, Rewrites rewrites, Caller caller, Aut
     workspace.checkNoPendingLand();
     workspace.checkNoPendingRebase();
     ChangesetId ontoId = onto.resolveId(workspace.getRepository());
+    Revision pinned = onto.pinTo(ontoId);
     if (!keepsConflicts) {
-      RebasePreview preview = previewRebase(draft, ontoId, List.of());
+      RebasePreview preview = previewRebase(draft, pinned, List.of());
       if (preview.conflict() != null) {
         throw preview.conflict();
       }
@@ -84,12 +85,12 @@ public record Rebases(Workspace workspace, Rewrites rewrites, Caller caller, Aut
     }
     ChangesetId result;
     try {
-      result = resolveDraft(draft, ontoId, List.of(), List.of());
+      result = resolveDraft(draft, pinned, List.of(), List.of());
     } catch (ConflictException e) {
       if (!keepsConflicts) {
         throw e;
       }
-      RebasePreview preview = previewRebase(draft, ontoId, List.of());
+      RebasePreview preview = previewRebase(draft, pinned, List.of());
       if (preview.conflict() == null) {
         throw e;
       }
@@ -97,7 +98,7 @@ public record Rebases(Workspace workspace, Rewrites rewrites, Caller caller, Aut
       return moveToConflicts(draft, preview, List.of());
     }
     return result.equals(ontoId)
-        ? workspace.update(UpdateRequest.of(new Revision.Id(result), keepsConflicts))
+        ? workspace.update(UpdateRequest.of(pinned, keepsConflicts))
         : moveToListedDraft(result, keepsConflicts);
   }
 
@@ -131,7 +132,7 @@ public record Rebases(Workspace workspace, Rewrites rewrites, Caller caller, Aut
   }
 
   private RebasePreview previewRebase(
-      ChangesetId draft, ChangesetId onto, List<Resolution> resolutions) {
+      ChangesetId draft, Revision onto, List<Resolution> resolutions) {
     return new DraftRewriter(workspace.getRepository())
         .previewRebase(caller, draft, onto, resolutions, rights);
   }
@@ -243,6 +244,11 @@ public record Rebases(Workspace workspace, Rewrites rewrites, Caller caller, Aut
     return true;
   }
 
+  /** The workspace is at a preview, which is for the branch that the rebase named. */
+  private Revision getOnto(PendingRebase rebase) {
+    return workspace.getState().base().getTip().pinTo(rebase.onto());
+  }
+
   private PendingRebase.Progress getProgress(PendingRebase rebase) {
     if (rebase.progress() != null) {
       return rebase.progress();
@@ -291,7 +297,7 @@ public record Rebases(Workspace workspace, Rewrites rewrites, Caller caller, Aut
       continueRebase(rebase, progress, allResolutions, localEdits);
     }
     ChangesetId result =
-        resolveDraft(rebase.draft(), rebase.onto(), allResolutions, request.requireUnchanged());
+        resolveDraft(rebase.draft(), getOnto(rebase), allResolutions, request.requireUnchanged());
     UpdateResult update =
         workspace.update(
             new UpdateRequest(
@@ -316,7 +322,7 @@ public record Rebases(Workspace workspace, Rewrites rewrites, Caller caller, Aut
       PendingRebase.Progress progress,
       List<Resolution> resolutions,
       List<FileEdit> localEdits) {
-    RebasePreview next = previewRebase(rebase.draft(), rebase.onto(), resolutions);
+    RebasePreview next = previewRebase(rebase.draft(), getOnto(rebase), resolutions);
     ConflictException conflict = next.conflict();
     if (conflict != null && progress.conflictingDraft().equals(conflict.getDraft())) {
       throw conflict;
@@ -382,12 +388,14 @@ public record Rebases(Workspace workspace, Rewrites rewrites, Caller caller, Aut
             .map(DraftStatus::change)
             .collect(Collectors.toSet());
     DraftStack source = DraftStack.readStack(repository, rebase.draft());
-    long baseSequence = Math.max(stack.getBaseSequence(), source.getBaseSequence());
+    long basePosition = Math.max(stack.getBasePosition(), source.getBasePosition());
     for (DraftStatus status : readStatuses(repository, source)) {
       if (!keptChanges.contains(status.change())
           && !status.landings().isEmpty()
-          && status.landings().getLast().sequence() > baseSequence
-          && !new DraftRewriter(repository).isReverted(status.landings().getLast().draft())) {
+          && status.landings().getLast().position() > basePosition
+          && !new DraftRewriter(repository)
+              .isReverted(
+                  status.landings().getLast().draft(), workspace.getState().base().branch())) {
         throw new WorkspaceException(
             "the rebase was completed as %s without draft=%s, but its change has already landed as %s; to withdraw it, revert that changeset"
                 .formatted(result, status.draft(), status.landings().getLast().changeset()));
@@ -471,7 +479,7 @@ public record Rebases(Workspace workspace, Rewrites rewrites, Caller caller, Aut
   /** Returns {@code onto} if the drafts change nothing there. */
   private ChangesetId resolveDraft(
       ChangesetId draft,
-      ChangesetId onto,
+      Revision onto,
       List<Resolution> resolutions,
       List<RepositoryPath> requiredPaths) {
     try {
@@ -481,10 +489,10 @@ public record Rebases(Workspace workspace, Rewrites rewrites, Caller caller, Aut
         return new DraftRewriter(workspace.getRepository())
             .rebaseDraft(caller, draft, onto, resolutions, requiredPaths, rights);
       }
-      return rewrites.rebaseDraft(caller, draft, new Revision.Id(onto), resolutions, rights);
+      return rewrites.rebaseDraft(caller, draft, onto, resolutions, rights);
     } catch (PitonException e) {
       if (e.getReason() == ErrorReason.EMPTY_REBASE) {
-        return onto;
+        return onto.resolveId(workspace.getRepository());
       }
       throw e;
     }

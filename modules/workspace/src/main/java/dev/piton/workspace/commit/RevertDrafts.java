@@ -6,13 +6,14 @@ import static java.util.Objects.requireNonNull;
 import dev.piton.api.Caller;
 import dev.piton.api.DraftStatus;
 import dev.piton.api.DraftUpdate;
-import dev.piton.api.HistoryQuery;
 import dev.piton.api.Repository;
 import dev.piton.api.Revision;
 import dev.piton.api.StoredDraftKeys;
 import dev.piton.api.query.ConflictException;
 import dev.piton.api.query.Rewrites;
 import dev.piton.merge.DraftRewriter;
+import dev.piton.merge.LandedHistory;
+import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Digest;
 import dev.piton.model.FileChange;
@@ -24,6 +25,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +48,9 @@ public final class RevertDrafts {
   private @Nullable ChangesetId change;
 
   private boolean hasDraft;
+
+  /** The release branch that the revert is for; null for main. */
+  private @Nullable String branch;
 
   /**
    * @param author null for the token's subject
@@ -71,24 +76,29 @@ public final class RevertDrafts {
             recordDirectory == null ? null : recordDirectory.resolve(fileName));
   }
 
-  /** Returns a revert that can land on main's tip. That is an earlier one if possible. */
+  /**
+   * Returns a revert that can land on the tip of main, or of the changeset's branch. That is an
+   * earlier one if possible.
+   */
   public ChangesetId revertOnMain() {
-    return ensureOpenDraft(getMainKey(), repository.readMain().changeset(), true);
+    branch = repository.readChangeset(reverted).findBranch();
+    return ensureOpenDraft(getMainKey(), Revision.ofTip(branch).resolveId(repository), true);
   }
 
-  /** Moves {@code workspace} to a revert onto its draft, or else onto main's tip. */
+  /** Moves {@code workspace} to a revert onto its draft, or else onto the tip that it follows. */
   public UpdateResult moveToRevert(Workspace workspace, boolean keepsConflicts) {
     workspace.checkNoPendingLand();
     workspace.checkNoPendingRebase();
     Base base = workspace.getState().base();
-    ChangesetId onto = base.isDraft() ? base.changeset() : repository.readMain().changeset();
+    branch = base.branch();
+    ChangesetId onto = base.isDraft() ? base.changeset() : base.getTip().resolveId(repository);
     String key = base.isDraft() ? DRAFT_KEY : getMainKey();
     // The key names the revert, and neither its preview nor its rebase.
     Caller unkeyed = new Caller(caller.subject(), caller.scope(), caller.token());
     Rebases rebases = new Rebases(workspace, rewrites, unkeyed);
     if (!keepsConflicts) {
       return rebases.moveToNewDraft(
-          new DraftRewriter(repository).previewRevert(unkeyed, reverted, onto),
+          new DraftRewriter(repository).previewRevert(unkeyed, reverted, pinTip(onto)),
           () -> ensureOpenDraft(key, onto, false));
     }
     ChangesetId draft;
@@ -96,8 +106,7 @@ public final class RevertDrafts {
       draft = ensureOpenDraft(key, onto, false);
     } catch (ConflictException _) {
       // A revert onto the changeset itself cannot conflict, and its rebase takes resolutions.
-      return rebases.rebaseDraft(
-          ensureOpenDraft(key, reverted, false), new Revision.Id(onto), true);
+      return rebases.rebaseDraft(ensureOpenDraft(key, reverted, false), pinTip(onto), true);
     }
     return rebases.moveToListedDraft(draft, true);
   }
@@ -111,6 +120,10 @@ public final class RevertDrafts {
       RevertReceipts.uploadReceipt(repository, caller, change);
     }
     pending.deleteRecord();
+  }
+
+  private Revision pinTip(ChangesetId onto) {
+    return Revision.ofTip(branch).pinTo(onto);
   }
 
   private String getMainKey() {
@@ -127,7 +140,7 @@ public final class RevertDrafts {
       ChangesetId draft;
       boolean isAbandoned = false;
       try {
-        draft = rewrites.revertChangeset(keyed, reverted, new Revision.Id(onto), author);
+        draft = rewrites.revertChangeset(keyed, reverted, pinTip(onto), author);
         hasDraft = true;
       } catch (PitonException e) {
         draft = StoredDraftKeys.findAbandonedDraft(e);
@@ -174,7 +187,10 @@ public final class RevertDrafts {
   private ChangesetId stageRevert(Caller keyed, ChangesetId onto, ChangesetId earlier) {
     return new DraftRewriter(repository)
         .stageRevert(
-            keyed, reverted, onto, repository.readChangeset(earlier).description().author());
+            keyed,
+            reverted,
+            pinTip(onto),
+            repository.readChangeset(earlier).description().author());
   }
 
   /**
@@ -184,7 +200,7 @@ public final class RevertDrafts {
   private ChangesetId ensureOpenDraft(String key, ChangesetId onto, boolean acceptsOlderBase) {
     if (KeyedDrafts.hasKey(caller)) {
       return KeyedDrafts.createDraft(
-          () -> rewrites.revertChangeset(caller, reverted, new Revision.Id(onto), author),
+          () -> rewrites.revertChangeset(caller, reverted, pinTip(onto), author),
           draft -> hasParent(draft, onto));
     }
     ChangesetId first = findOrCreateDraft(key, onto);
@@ -229,18 +245,14 @@ public final class RevertDrafts {
 
   /** False for a draft on another draft, which would land with it. */
   private boolean canLandOn(ChangesetId draft, List<FileChange> files, ChangesetId tip) {
-    Long baseSequence =
-        repository
-            .readChangeset(requireNonNull(repository.readChangeset(draft).parent()))
-            .sequence();
-    long tipSequence = repository.readChangeset(tip).getLandedSequence();
-    return baseSequence != null
+    Changeset base =
+        repository.readChangeset(requireNonNull(repository.readChangeset(draft).parent()));
+    return !base.isDraft()
         && files.stream()
             .map(FileChange::path)
             .gather(Gatherers.windowFixed(HISTORY_BATCH_SIZE))
             .allMatch(batch ->
-                repository
-                    .readHistory(new HistoryQuery(batch, baseSequence, tipSequence, false, 1))
-                    .isEmpty());
+                LandedHistory.findFirstTouch(repository, Set.copyOf(batch), base.getPosition(), tip)
+                    == null);
   }
 }

@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Change;
 import dev.piton.api.FileEdit;
-import dev.piton.api.HistoryQuery;
 import dev.piton.api.LandResult;
 import dev.piton.api.Repository;
+import dev.piton.merge.LandedHistory;
 import dev.piton.merge.PathValues;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
@@ -120,11 +120,12 @@ record UnmovedLand(
     }
     checkRequiredPaths(workspace, request.requireUnchanged());
     return new Change(
-        getTarget(),
-        request.author(),
-        requireNonNull(request.message()),
-        recordRenames(workspace, edits, status, target),
-        request.requireUnchanged());
+            getTarget(),
+            request.author(),
+            requireNonNull(request.message()),
+            recordRenames(workspace, edits, status, target),
+            request.requireUnchanged())
+        .withBranch(workspace.getState().base().branch());
   }
 
   /** The renames of {@code status} start at the old base, so they are detected again. */
@@ -177,16 +178,17 @@ record UnmovedLand(
   private void checkRequiredPaths(Workspace workspace, List<RepositoryPath> paths) {
     Repository repository = workspace.getRepository();
     DraftStack stack = DraftStack.readStack(repository, workspace.getState().base().changeset());
-    long lastSequence = landed.sequence() - Math.max(1, stack.drafts().size());
+    ChangesetId last = landed.changeset();
+    for (int count = 0; !paths.isEmpty() && count < Math.max(1, stack.drafts().size()); count++) {
+      last = requireNonNull(repository.readChangeset(last).parent());
+    }
+    ChangesetId landedParent = last;
     List<RepositoryPath> touchedPaths =
         paths.stream()
             .filter(path ->
-                lastSequence > stack.getBaseSequence()
-                    && !repository
-                        .readHistory(
-                            new HistoryQuery(
-                                List.of(path), stack.getBaseSequence(), lastSequence, true, 1))
-                        .isEmpty())
+                LandedHistory.findFirstTouch(
+                        repository, Set.of(path), stack.getBasePosition(), landedParent)
+                    != null)
             .toList();
     if (!touchedPaths.isEmpty()) {
       throw new PitonException(

@@ -1,5 +1,7 @@
 package dev.piton.workspace.commit;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.piton.api.Blobs;
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
@@ -10,6 +12,7 @@ import dev.piton.api.LandResult;
 import dev.piton.api.Repository;
 import dev.piton.api.Revision;
 import dev.piton.merge.DraftRewriter;
+import dev.piton.model.BranchLink;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Digest;
 import dev.piton.model.Encoder;
@@ -169,6 +172,19 @@ public final class WorkspaceLander {
         draft, List.of(), List.of(), request.isSquash() ? request.message() : null);
   }
 
+  private @Nullable String findBranch() {
+    return request.branch() != null ? request.branch() : workspace.getState().base().branch();
+  }
+
+  /**
+   * Returns {@code request} for {@code branch}. Its key then differs from that of a land on main.
+   */
+  public static LandRequest selectBranch(LandRequest request, @Nullable String branch) {
+    return branch == null
+        ? request
+        : replaceKey(request, request.idempotencyKey() + " " + branch).withBranch(branch);
+  }
+
   /** Returns {@code request} with the user's {@code key}, if there is one. */
   public static LandRequest replaceKey(LandRequest request, @Nullable String key) {
     return switch (request) {
@@ -177,6 +193,7 @@ public final class WorkspaceLander {
       case LandRequest.OfDraft land when key != null ->
           new LandRequest.OfDraft(
               key, land.draft(), land.requireUnchanged(), land.requireOpen(), land.squashMessage());
+      case LandRequest.OnBranch land -> replaceKey(land.request(), key).withBranch(land.branch());
       default -> request;
     };
   }
@@ -190,7 +207,10 @@ public final class WorkspaceLander {
     if (key != null
         ? key.equals(pending.request().idempotencyKey())
         : (isRerunOf(pending.command()) && selectsAllPaths(pending))
-            || (request.message() == null && !request.isPartial())) {
+            || (request.message() == null
+                && !request.isPartial()
+                && (request.branch() == null
+                    || request.branch().equals(pending.request().findBranch())))) {
       LandOutcome outcome = sendRecord(pending, true);
       return outcome.result() instanceof LandResult.Landed
           ? new LandOutcome(outcome.result(), describeLaterEdits(outcome.warning()))
@@ -219,7 +239,7 @@ public final class WorkspaceLander {
   /** A record without the digest of its command belongs to a run that selected its files. */
   private boolean selectsAllPaths(LandRecord record) {
     Set<RepositoryPath> paths = new HashSet<>(collectPaths(record.request()));
-    if (record.request() instanceof LandRequest.OfDraft land
+    if (record.request().withoutBranch() instanceof LandRequest.OfDraft land
         && request.isPartial()
         && !request.computeCommandDigest().equals(record.command())) {
       Repository repository = workspace.getRepository();
@@ -278,12 +298,18 @@ public final class WorkspaceLander {
   }
 
   /** A restore may have removed the changeset from main, while a cache still holds it. */
-  private LandResult confirmLanded(ChangesetId changeset, long sequence) {
+  private LandResult confirmLanded(Base base) {
+    ChangesetId changeset = base.changeset();
+    Long sequence = base.sequence();
     Repository repository = workspace.getRepository();
     try {
-      if (sequence <= repository.readMain().sequence()
-          && repository.resolveSequence(sequence).equals(changeset)) {
-        return new LandResult.Landed(changeset, sequence, true);
+      if (sequence == null
+          ? BranchLink.isAncestor(
+              changeset, base.getTip().resolveId(repository), repository::readChangeset)
+          : sequence <= repository.readMain().sequence()
+              && repository.resolveSequence(sequence).equals(changeset)) {
+        return new LandResult.Landed(
+            changeset, requireNonNullElse(sequence, LandResult.Landed.ON_BRANCH), true);
       }
     } catch (PitonException e) {
       return new LandResult.Unknown(String.valueOf(e.getMessage()));
@@ -291,7 +317,9 @@ public final class WorkspaceLander {
     throw new WorkspaceException(
         "changeset "
             + changeset
-            + " is no longer on main, as after a restore; its files are only in this workspace");
+            + " is no longer on "
+            + base.describeBranch()
+            + ", as after a restore; its files are only in this workspace");
   }
 
   private LandOutcome landRequest() {
@@ -317,7 +345,7 @@ public final class WorkspaceLander {
           ? addRepetitionWarning(outcome, base.changeset())
           : outcome;
     }
-    if (base.sequence() == null
+    if (base.isDraft()
         && (!request.isPartial()
             || request.isResolved()
             || hasMessage(base.changeset(), message))) {
@@ -328,8 +356,8 @@ public final class WorkspaceLander {
       checkRequireUnchanged(base.changeset());
       return sendNew(createStackRequest(base.changeset()), message);
     }
-    if (key == null && base.sequence() != null && isRerunOf(workspace.getState().landedMessage())) {
-      return new LandOutcome(confirmLanded(base.changeset(), base.sequence()), null);
+    if (key == null && !base.isDraft() && isRerunOf(workspace.getState().landedMessage())) {
+      return new LandOutcome(confirmLanded(base), null);
     }
     ContentReview.checkNoMasks(workspace, status, request);
     workspace.checkPathsExist(request.paths(), status.scan());
@@ -348,7 +376,9 @@ public final class WorkspaceLander {
       Repository repository = workspace.getRepository();
       draft = Objects.requireNonNull(KeyedDrafts.findDraft(repository, caller));
       LandResult result =
-          repository.land(request.caller(), replaceKey(createStackRequest(draft), landKey));
+          repository.land(
+              request.caller(),
+              replaceKey(createStackRequest(draft), landKey).withBranch(findBranch()));
       if (result instanceof LandResult.Landed landed) {
         KeyedDrafts.tryMoveToResult(workspace, landed.changeset());
       }
@@ -401,7 +431,7 @@ public final class WorkspaceLander {
   private LandOutcome sendNew(LandRequest landRequest, String message) {
     LandRecord record =
         new LandRecord(
-            replaceKey(landRequest, key),
+            replaceKey(selectBranch(landRequest, findBranch()), key),
             message,
             request.computeCommandDigest(),
             request.computeClaimsDigest());
@@ -465,7 +495,7 @@ public final class WorkspaceLander {
   }
 
   private static Set<RepositoryPath> collectPaths(LandRequest landRequest) {
-    return landRequest instanceof LandRequest.OfChange(String _, Change change)
+    return landRequest.withoutBranch() instanceof LandRequest.OfChange(String _, Change change)
         ? change.files().stream().map(FileEdit::path).collect(Collectors.toSet())
         : Set.of();
   }
@@ -481,8 +511,9 @@ public final class WorkspaceLander {
       UnmovedLand land = UnmovedLand.readLand(workspace, landed, collectPaths(record.request()));
       if (landed.isReplayed()
           && land.draft() == null
-          && record.request() instanceof LandRequest.OfDraft ofDraft
-          && new DraftRewriter(workspace.getRepository()).isReverted(ofDraft.draft())) {
+          && record.request().withoutBranch() instanceof LandRequest.OfDraft ofDraft
+          && new DraftRewriter(workspace.getRepository())
+              .isReverted(ofDraft.draft(), record.request().findBranch())) {
         return "main has reverted the draft, so the workspace stays at it; piton rebase applies it again";
       }
       workspace.resolveLandedPaths();
@@ -491,14 +522,16 @@ public final class WorkspaceLander {
       UpdateResult update =
           workspace.moveBase(
               new UpdateRequest(
-                  new Revision.Id(land.getTarget()),
+                  Revision.ofTip(record.request().findBranch()).pinTo(land.getTarget()),
                   List.of(),
                   true,
                   land.collectCommittedPaths()::contains),
               state -> state.withPendingLand(pending).withLandedMessage(landedMessage));
       return update.conflictPaths().isEmpty()
           ? null
-          : "local edits conflict with main at "
+          : "local edits conflict with "
+              + update.base().describeBranch()
+              + " at "
               + WorkspaceException.describePaths(update.conflictPaths());
     } catch (PitonException | SystemCallException | WorkspaceException e) {
       ErrorCode code = e instanceof PitonException failure ? failure.getCode() : null;

@@ -40,7 +40,7 @@ public final class Mounts {
     Changeset changeset = trees.readChangeset(id);
     Map<RepositoryPath, TreeValue> expectedValues = new LinkedHashMap<>();
     expectedPaths.forEach(path -> expectedValues.put(path, trees.requireValue(id, path)));
-    Base base = new Base(id, changeset.sequence());
+    Base base = Base.of(id, changeset, revision);
     byte[] state =
         WorkspaceState.of(base, List.of(RepositoryPath.ROOT), WorkspaceState.createGeneration())
             .encode();

@@ -24,6 +24,7 @@ public record LandRecord(LandRequest request, String message, String command, St
   private static final int STACK = 0;
   private static final int CHANGE = 1;
   private static final int SQUASHED_STACK = 2;
+  private static final int ON_BRANCH = 3;
 
   public LandRecord(LandRequest request, String message) {
     this(request, message, message, "");
@@ -35,7 +36,10 @@ public record LandRecord(LandRequest request, String message, String command, St
 
   void writeTo(Encoder encoder) {
     encoder.writeString(message).writeString(request.idempotencyKey());
-    switch (request) {
+    if (request instanceof LandRequest.OnBranch land) {
+      encoder.writeByte(ON_BRANCH).writeString(land.branch());
+    }
+    switch (request.withoutBranch()) {
       case LandRequest.OfDraft draft ->
           encoder
               .writeByte(draft.squashMessage() == null ? STACK : SQUASHED_STACK)
@@ -47,7 +51,7 @@ public record LandRecord(LandRequest request, String message, String command, St
               .writeString(change.author())
               .writeList(change.files(), LandRecord::writeEdit)
               .writeList(change.requireUnchanged(), (path, output) -> output.writePath(path));
-      case LandRequest.OfImport _ ->
+      case LandRequest.OfImport _, LandRequest.OnBranch _ ->
           throw new IllegalArgumentException("a workspace does not import");
     }
     encoder.writeString(command).writeString(claims);
@@ -63,8 +67,10 @@ public record LandRecord(LandRequest request, String message, String command, St
     String message = decoder.readString();
     String key = decoder.readString();
     int type = decoder.readByte();
+    String branch = type == ON_BRANCH ? decoder.readString() : null;
+    type = branch == null ? type : decoder.readByte();
     Decoder.check(type <= SQUASHED_STACK, "a land record has an unknown type");
-    return new LandRecord(
+    LandRequest request =
         type == CHANGE
             ? new LandRequest.OfChange(
                 key,
@@ -79,8 +85,8 @@ public record LandRecord(LandRequest request, String message, String command, St
                 decoder.readChangesetId(),
                 List.of(),
                 List.of(),
-                type == SQUASHED_STACK ? message : null),
-        message);
+                type == SQUASHED_STACK ? message : null);
+    return new LandRecord(request.withBranch(branch), message);
   }
 
   private static void writeEdit(FileEdit edit, Encoder encoder) {

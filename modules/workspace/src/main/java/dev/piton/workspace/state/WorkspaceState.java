@@ -32,6 +32,9 @@ public record WorkspaceState(
   /** Written only with a pending land, since a host also writes this file for older clients. */
   private static final int PENDING_LAND_VERSION = 2;
 
+  /** Written only off main, so that an older client cannot land such a workspace on main. */
+  private static final int BRANCH_VERSION = 3;
+
   public static WorkspaceState of(Base base, List<RepositoryPath> paths, long generation) {
     return new WorkspaceState(base, paths, generation, BootId.getCurrent(), List.of(), null, null);
   }
@@ -67,9 +70,17 @@ public record WorkspaceState(
   }
 
   public byte[] encode() {
+    Encoder header = new Encoder();
+    if (base.equals(new Base(base.changeset(), base.sequence()))) {
+      header.writeByte(pendingLand == null ? VERSION : PENDING_LAND_VERSION);
+    } else {
+      header
+          .writeByte(BRANCH_VERSION)
+          .writeBoolean(base.isDraft())
+          .writeOptional(base.branch(), (name, output) -> output.writeString(name));
+    }
     byte[] payload =
-        new Encoder()
-            .writeByte(pendingLand == null ? VERSION : PENDING_LAND_VERSION)
+        header
             .writeDigest(base.changeset().digest())
             .writeOptional(base.sequence(), (sequence, output) -> output.writeVarint(sequence))
             .writeList(paths, (path, output) -> output.writePath(path))
@@ -99,16 +110,27 @@ public record WorkspaceState(
     return Decoder.decodeAll(
         payload,
         decoder -> {
-          boolean isVersion1 = payload.length > 0 && payload[0] == VERSION;
-          decoder.readVersion("workspace state", isVersion1 ? VERSION : PENDING_LAND_VERSION);
+          int version = Math.clamp(payload.length > 0 ? payload[0] : 0, VERSION, BRANCH_VERSION);
+          decoder.readVersion("workspace state", version);
           return new WorkspaceState(
-              new Base(decoder.readChangesetId(), decoder.readOptional(Decoder::readVarint)),
+              readBase(decoder, version),
               decoder.readList(Decoder::readPath),
               decoder.readVarint(),
               new BootId(decoder.readString()),
               decoder.readList(Decoder::readPath),
-              decoder.readOptional(isVersion1 ? LandRecord::readVersion1 : LandRecord::readFrom),
+              decoder.readOptional(
+                  version == VERSION ? LandRecord::readVersion1 : LandRecord::readFrom),
               decoder.readOptional(Decoder::readString));
         });
+  }
+
+  private static Base readBase(Decoder decoder, int version) {
+    if (version < BRANCH_VERSION) {
+      return new Base(decoder.readChangesetId(), decoder.readOptional(Decoder::readVarint));
+    }
+    boolean isDraft = decoder.readBoolean();
+    String branch = decoder.readOptional(Decoder::readString);
+    return new Base(
+        decoder.readChangesetId(), decoder.readOptional(Decoder::readVarint), isDraft, branch);
   }
 }

@@ -1,6 +1,7 @@
 package dev.piton.workspace.update;
 
 import dev.piton.api.Repository;
+import dev.piton.api.Revision;
 import dev.piton.merge.PathValues;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
@@ -29,6 +30,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
@@ -60,12 +62,18 @@ public final class Updater {
       UpdateRequest request,
       UnaryOperator<WorkspaceState> finishState) {
     ChangesetId target = request.revision().resolveId(repository);
-    if (target.equals(state.base().changeset()) && request.addedPaths().isEmpty()) {
+    boolean keepsBranch =
+        !(request.revision() instanceof Revision.Main
+                || request.revision() instanceof Revision.Branch)
+            || Objects.equals(request.revision().findBranch(), state.base().branch());
+    if (target.equals(state.base().changeset()) && request.addedPaths().isEmpty() && keepsBranch) {
       return new UpdateResult(state.base(), 0, List.of(), List.of());
     }
     List<TreeDiff.Difference> differences = request.draftDifferences();
     Base base =
-        new Base(target, differences == null ? repository.readChangeset(target).sequence() : null);
+        differences == null
+            ? state.base().moveTo(target, repository.readChangeset(target), request.revision())
+            : new Base(target, null, true, state.base().branch());
     List<RepositoryPath> addedPaths = new ArrayList<>(request.addedPaths());
     boolean changesInheritedRules = false;
     if (differences == null) {

@@ -1,0 +1,2 @@
+/** The commands for tags and release branches. */
+package dev.piton.cli.refs;

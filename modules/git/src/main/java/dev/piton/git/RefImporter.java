@@ -1,0 +1,326 @@
+package dev.piton.git;
+
+import dev.piton.api.Caller;
+import dev.piton.api.GitObject;
+import dev.piton.api.ImportedCommit;
+import dev.piton.api.LandRequest;
+import dev.piton.api.Ref;
+import dev.piton.api.RefName;
+import dev.piton.api.RefService;
+import dev.piton.api.Repository;
+import dev.piton.api.Tip;
+import dev.piton.git.CommitConverter.Conversion;
+import dev.piton.model.Changeset;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.Encoder;
+import dev.piton.model.ErrorCode;
+import dev.piton.model.GitCommitId;
+import dev.piton.model.Limits;
+import dev.piton.model.PitonException;
+import dev.piton.model.TreeId;
+import dev.piton.model.git.GitId;
+import dev.piton.model.git.GitTag;
+import dev.piton.query.read.LogEntries.Header;
+import dev.piton.query.read.OffMainHistory;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.LongAdder;
+import org.eclipse.jgit.errors.IncorrectObjectTypeException;
+import org.eclipse.jgit.errors.LargeObjectException;
+import org.eclipse.jgit.errors.MissingObjectException;
+import org.eclipse.jgit.lib.Constants;
+import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.lib.ObjectLoader;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Imports tags and chosen branches, after main. The first-parent commits of a ref that main lacks
+ * become changesets off main. It keeps no state, so any later run continues. Not thread-safe.
+ */
+final class RefImporter {
+  private static final int MAX_BATCH_COMMIT_COUNT = 128;
+
+  private final GitSource git;
+  private final Repository repository;
+  private final Caller caller;
+  private final OmissionCounter omissions;
+  private final GitArchiver archiver;
+  private final LongAdder contentBytes;
+  private final long originalSequence;
+
+  /** The changeset of each commit that was looked up or imported; empty if it has none. */
+  private final Map<ObjectId, Optional<ChangesetId>> changesets = new HashMap<>();
+
+  /** Main has the original commits through {@code originalSequence}, and no land among them. */
+  RefImporter(
+      GitSource git,
+      Repository repository,
+      Caller caller,
+      OmissionCounter omissions,
+      GitArchiver archiver,
+      LongAdder contentBytes,
+      long originalSequence) {
+    this.git = git;
+    this.repository = repository;
+    this.caller = caller;
+    this.omissions = omissions;
+    this.archiver = archiver;
+    this.contentBytes = contentBytes;
+    this.originalSequence = originalSequence;
+  }
+
+  /** Throws for a branch that cannot be imported, and counts such a tag as an omission. */
+  void importRefs(List<GitSource.Branch> branches) throws IOException {
+    SortedMap<String, ObjectId> tags = git.listTags();
+    if (branches.isEmpty() && tags.isEmpty()) {
+      return;
+    }
+    Map<RefName, Ref> refs = new HashMap<>();
+    Retries.sendRequest(() -> RefService.listRefs(repository, ""))
+        .forEach(ref -> refs.put(ref.name(), ref));
+    for (GitSource.Branch branch : branches) {
+      RefName name = toBranchName(branch);
+      Ref ref = refs.get(name);
+      if (ref == null) {
+        createRef(new RefService.Creation(name, importCommit(branch.tip())));
+      } else {
+        advanceBranch(ref, branch.tip());
+      }
+    }
+    for (Map.Entry<String, ObjectId> tag : tags.entrySet()) {
+      try {
+        RefName name = RefName.ofTag(tag.getKey());
+        importTag(name, tag.getValue(), refs.get(name));
+      } catch (PitonException e) {
+        if (e.getCode().isTransient()
+            || e.getCode() == ErrorCode.FORBIDDEN
+            || e.getCode() == ErrorCode.UNAUTHENTICATED) {
+          throw e;
+        }
+        omissions.addCount(Omission.TAGS, 1);
+      } catch (MissingObjectException | IncorrectObjectTypeException | LargeObjectException _) {
+        omissions.addCount(Omission.TAGS, 1);
+      }
+    }
+  }
+
+  /** A remote-tracking branch is imported without the name of its remote. */
+  static RefName toBranchName(GitSource.Branch branch) {
+    return RefName.ofBranch(branch.refName().replaceFirst("^refs/(?:remotes/[^/]+|[^/]+)/", ""));
+  }
+
+  private void importTag(RefName name, ObjectId id, @Nullable Ref existing) throws IOException {
+    if (existing != null
+        && existing.annotation() != null
+        && existing.annotation().id().toString().equals(id.name())) {
+      return;
+    }
+    ObjectLoader object = git.openOriginal(id);
+    byte[] annotation =
+        object.getType() == Constants.OBJ_TAG
+            ? object.getCachedBytes(RefService.MAX_ANNOTATION_BYTES)
+            : new byte[0];
+    ObjectId commit =
+        annotation.length == 0 ? id : ObjectId.fromRaw(GitTag.parse(annotation).commit().toBytes());
+    if (existing != null) {
+      if (!commit.equals(findCommit(readChangeset(existing.changeset())))) {
+        throw new PitonException(ErrorCode.CONFLICT, name.describe() + " has moved");
+      }
+      return;
+    }
+    ChangesetId changeset = importCommit(commit);
+    Long sequence = readChangeset(changeset).sequence();
+    // Git clients get a later commit under another id than its annotation names.
+    boolean isOriginal = sequence == null || sequence <= originalSequence;
+    createRef(new RefService.Creation(name, changeset, isOriginal ? annotation : new byte[0]));
+    omissions.addCount(Omission.TAG_ANNOTATIONS, isOriginal || annotation.length == 0 ? 0 : 1);
+  }
+
+  private void createRef(RefService.Creation creation) throws IOException {
+    Retries.sendRequest(() -> RefService.CREATE.call(repository, caller, creation));
+  }
+
+  /** Returns the changeset of {@code tip}, and first imports what is missing of its history. */
+  private ChangesetId importCommit(ObjectId tip) throws IOException {
+    List<ObjectId> commits = new ArrayList<>();
+    for (ObjectId id = tip; id != null; id = readFirstParent(id)) {
+      ChangesetId base = findChangeset(id);
+      if (base != null) {
+        return importCommits(base, commits.reversed(), null);
+      }
+      commits.add(id);
+      Limits.checkLimit(
+          "commit count off main of " + tip.name(), commits.size(), Limits.MAX_BRANCH_LENGTH);
+    }
+    return importCommits(Changeset.GENESIS_ID, commits.reversed(), null);
+  }
+
+  private void advanceBranch(Ref branch, ObjectId tip) throws IOException {
+    OffMainHistory history =
+        Retries.sendRequest(() -> OffMainHistory.readHistory(repository, branch.changeset()));
+    List<Header> headers = new ArrayList<>(List.of(history.fork()));
+    headers.addAll(history.changesets());
+    ObjectId last = null;
+    for (Header header : headers) {
+      last = findCommit(header.changeset());
+      if (last != null) {
+        changesets.put(last, Optional.of(header.id()));
+      }
+      if (tip.equals(last)) {
+        return;
+      }
+    }
+    List<ObjectId> commits = new ArrayList<>();
+    for (ObjectId id = tip; last == null || !last.equals(id); id = readFirstParent(id)) {
+      if (last == null || id == null || commits.size() == Limits.MAX_BRANCH_LENGTH) {
+        throw new PitonException(
+            ErrorCode.CONFLICT,
+            "%s is at changeset=%s, which was landed in Piton or is not among the last %d first parents of commit %s"
+                .formatted(
+                    branch.name().describe(),
+                    branch.changeset(),
+                    Limits.MAX_BRANCH_LENGTH,
+                    tip.name()));
+      }
+      commits.add(id);
+    }
+    importCommits(branch.changeset(), commits.reversed(), branch.name().name());
+  }
+
+  private ChangesetId importCommits(
+      ChangesetId base, List<ObjectId> commits, @Nullable String branch) throws IOException {
+    if (commits.isEmpty()) {
+      return base;
+    }
+    Long forkSequence = readChangeset(base).sequence();
+    if (forkSequence != null && forkSequence > originalSequence) {
+      throw new PitonException(
+          ErrorCode.CONFLICT,
+          "commit %s leaves main after its first land, so its files would include that land"
+              .formatted(commits.getFirst().name()));
+    }
+    // Every commit that a ref reaches must be in the archive before a Git client lists the ref.
+    archiver.archiveCommits(
+        List.of(
+            new GitArchiver.Target(
+                GitId.parse(commits.getLast().name()), GitObject.Commit.OFF_MAIN)),
+        false);
+    ResumePoint start = ResumePoint.read(repository, Tip.GENESIS);
+    try (ObjectUploader uploader = new ObjectUploader(repository, caller);
+        ExecutorService fileExecutor = Executors.newFixedThreadPool(GitImporter.THREAD_COUNT)) {
+      BlobImporter blobs = new BlobImporter(git, repository, caller, uploader, contentBytes);
+      CommitConverter converter =
+          new CommitConverter(
+              git,
+              blobs,
+              uploader,
+              start,
+              omissions,
+              new MirrorCommits(git, repository),
+              new SubstitutedFiles(repository, start),
+              false,
+              fileExecutor);
+      ImportVerifier verifier =
+          new ImportVerifier(
+              git,
+              repository,
+              blobs,
+              start,
+              new UnverifiedPaths(start.landedPaths(), git.getLongNames()));
+      ChangesetId top = base;
+      for (Iterator<ObjectId> remaining = commits.iterator(); remaining.hasNext(); ) {
+        List<Conversion> batch = convertBatch(converter, remaining);
+        uploader.flush();
+        top = storeBatch(top, batch, verifier, branch);
+      }
+      return top;
+    } finally {
+      git.closeReaders();
+    }
+  }
+
+  private static List<Conversion> convertBatch(
+      CommitConverter converter, Iterator<ObjectId> commits) throws IOException {
+    List<Conversion> batch = new ArrayList<>();
+    Encoder encoded = new Encoder();
+    for (long fileCount = 0;
+        commits.hasNext()
+            && batch.size() < MAX_BATCH_COMMIT_COUNT
+            && fileCount < GitImporter.MAX_BATCH_FILE_COUNT
+            && encoded.getSizeBytes() < LandRequest.OfImport.MAX_BATCH_BYTES / 2;
+        fileCount += batch.getLast().commit().files().getFileCount()) {
+      Conversion conversion = converter.convertCommit(commits.next(), Set.of());
+      if (conversion.hasSubstitutedFiles()) {
+        throw PitonException.invalidRequest(
+            "commit " + conversion.source().id().name() + " has names that an export substituted");
+      }
+      conversion.commit().writeTo(encoded);
+      batch.add(conversion);
+    }
+    return batch;
+  }
+
+  /** A branch moves only to changesets whose trees have been compared with their commits'. */
+  private ChangesetId storeBatch(
+      ChangesetId base, List<Conversion> batch, ImportVerifier verifier, @Nullable String branch)
+      throws IOException {
+    List<ImportedCommit> commits = batch.stream().map(Conversion::commit).toList();
+    List<ChangesetId> ids =
+        Retries.sendRequest(() ->
+            RefService.IMPORT.call(repository, caller, new RefService.Import(base, commits, null)));
+    List<TreeId> roots = new ArrayList<>(List.of(readChangeset(base).root()));
+    for (ChangesetId id : ids) {
+      roots.add(readChangeset(id).root());
+    }
+    verifier.verifyCommits(batch.stream().map(Conversion::source).toList(), roots);
+    if (branch != null) {
+      Retries.sendRequest(() ->
+          RefService.IMPORT.call(repository, caller, new RefService.Import(base, commits, branch)));
+    }
+    for (int index = 0; index < ids.size(); index++) {
+      changesets.put(batch.get(index).source().id(), Optional.of(ids.get(index)));
+    }
+    return ids.getLast();
+  }
+
+  private @Nullable ChangesetId findChangeset(ObjectId commit) throws IOException {
+    Optional<ChangesetId> changeset = changesets.get(commit);
+    if (changeset == null) {
+      try {
+        changeset =
+            Optional.of(
+                Retries.sendRequest(
+                    () -> repository.resolveGitCommit(new GitCommitId(commit.name()))));
+      } catch (PitonException e) {
+        if (e.getCode() != ErrorCode.NOT_FOUND) {
+          throw e;
+        }
+        changeset = Optional.empty();
+      }
+      changesets.put(commit, changeset);
+    }
+    return changeset.orElse(null);
+  }
+
+  private @Nullable ObjectId readFirstParent(ObjectId commit) throws IOException {
+    return git.readParents(commit).stream().findFirst().orElse(null);
+  }
+
+  private Changeset readChangeset(ChangesetId id) throws IOException {
+    return Retries.sendRequest(() -> repository.readChangeset(id));
+  }
+
+  private static @Nullable ObjectId findCommit(Changeset changeset) {
+    GitCommitId commit = changeset.description().gitCommit();
+    return commit == null ? null : ObjectId.fromString(commit.hex());
+  }
+}
