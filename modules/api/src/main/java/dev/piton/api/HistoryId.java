@@ -55,10 +55,13 @@ public record HistoryId(long value, long restoreTimeMillis) {
 
   /** Returns null unless {@code text} is a result of {@link #toString}. */
   public static @Nullable HistoryId tryParse(@Nullable String text) {
-    if (text == null
-        || text.length() != 2 * FIELD_DIGIT_COUNT
-        || !text.chars().allMatch(HexFormat::isHexDigit)) {
+    if (text == null || text.length() != 2 * FIELD_DIGIT_COUNT) {
       return null;
+    }
+    for (int index = 0; index < text.length(); index++) {
+      if (!HexFormat.isHexDigit(text.charAt(index))) {
+        return null;
+      }
     }
     return new HistoryId(
         HexFormat.fromHexDigitsToLong(text, 0, FIELD_DIGIT_COUNT),

@@ -156,13 +156,13 @@ class OutageTest {
   void tipIsRewrittenBeforeHistoryEvictsIt() {
     StoredObject tipObject = createBlob();
     try (ObjectCache objects = openObjects()) {
-      objects.admitObject(objects.verifyObject(tipObject));
+      objects.admitObjects(List.of(objects.verifyObject(tipObject)));
     }
     for (int round = 0; round < 16; round++) {
       try (ObjectCache objects = openObjects()) {
         objects.retainObject(tipObject.id());
         for (int index = 0; index < 16; index++) {
-          objects.admitObject(objects.verifyObject(createBlob()));
+          objects.admitObjects(List.of(objects.verifyObject(createBlob())));
         }
       }
     }

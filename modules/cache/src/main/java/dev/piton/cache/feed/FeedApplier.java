@@ -94,18 +94,20 @@ public final class FeedApplier {
     Source source = sources.computeIfAbsent(subscription, _ -> new Source());
     if (event.changesets().isEmpty()) {
       applyHeartbeat(source);
-    } else {
-      source.eventSequence = decodeTip(event.changesets().getFirst()).sequence();
-      long nextSequence = requireNonNull(position).sequence() + 1;
-      if (source.eventSequence <= nextSequence
-          || sources.values().stream().allMatch(other -> other.eventSequence > nextSequence)) {
-        applyChangesets(event);
-      }
+      tips.setFeedPosition(position);
+      return;
+    }
+    Tip first = decodeTip(event.changesets().getFirst());
+    Tip last = event.changesets().size() == 1 ? first : decodeTip(event.changesets().getLast());
+    source.eventSequence = first.sequence();
+    long nextSequence = requireNonNull(position).sequence() + 1;
+    if (last.sequence() >= nextSequence
+        && (source.eventSequence <= nextSequence
+            || sources.values().stream().allMatch(other -> other.eventSequence > nextSequence))) {
+      applyChangesets(event);
     }
     tips.setFeedPosition(position);
-    if (!event.changesets().isEmpty()) {
-      tips.observeTip(decodeTip(event.changesets().getLast()));
-    }
+    tips.observeTip(last);
   }
 
   private static Tip decodeTip(StoredObject header) {
@@ -126,21 +128,16 @@ public final class FeedApplier {
   }
 
   private void applyChangesets(FeedEvent event) {
-    long previousSequence = requireNonNull(position).sequence();
-    if (decodeTip(event.changesets().getLast()).sequence() <= previousSequence) {
-      return;
-    }
-    // Children before parents and headers last, so a reader that finds an object also finds what
-    // follows it.
+    // Headers last, so that a reader that finds an object also finds what follows it.
+    admitObjects(event.objects());
+    admitObjects(event.changesets());
     Map<ObjectId, StoredObject> pages = new HashMap<>();
-    for (StoredObject object : event.objects().reversed()) {
-      admitObject(object);
+    for (StoredObject object : event.objects()) {
       if (object.id() instanceof FileListId) {
         pages.put(object.id(), object);
       }
     }
     for (StoredObject header : event.changesets()) {
-      admitObject(header);
       applyChangeset((ChangesetId) header.id(), Changeset.decode(header), pages);
     }
     // An event omits the trees and blobs that exceed its size.
@@ -183,8 +180,8 @@ public final class FeedApplier {
     return tip;
   }
 
-  private void admitObject(StoredObject object) {
-    upstream.recordObject(object);
-    objects.admitObject(objects.verifyObject(object));
+  private void admitObjects(List<StoredObject> received) {
+    received.forEach(upstream::recordObject);
+    objects.admitObjects(received.stream().map(objects::verifyObject).toList());
   }
 }

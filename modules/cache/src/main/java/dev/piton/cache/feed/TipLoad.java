@@ -39,6 +39,9 @@ final class TipLoad {
   /** A tree, and the one at its path in the earlier root. */
   private record TreePair(WalkStep.Directory step, @Nullable TreeId earlierId) {}
 
+  /** The trees of the earlier root that the new one has replaced. */
+  final List<TreeId> replacedIds = new ArrayList<>();
+
   private final ObjectCache objects;
   private final Fetcher fetcher;
   private final Preloader preloader;
@@ -133,9 +136,12 @@ final class TipLoad {
   }
 
   private void expandPair(TreePair pair, List<TreePair> children) throws InterruptedException {
-    CachedObject earlier = pair.earlierId() == null ? null : objects.findObject(pair.earlierId());
+    CachedObject earlier = pair.earlierId() == null ? null : objects.findQuietly(pair.earlierId());
     Set<TreeValue> earlierValues = new HashSet<>();
     if (earlier != null) {
+      if (!pair.step().id().equals(pair.earlierId())) {
+        replacedIds.add((TreeId) earlier.object().id());
+      }
       earlier.getTree().members().forEach(member -> earlierValues.add(member.value()));
     }
     for (Tree.Member member : fetcher.readObject(pair.step().id()).getTree().members()) {

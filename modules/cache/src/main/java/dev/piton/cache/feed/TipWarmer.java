@@ -1,5 +1,6 @@
 package dev.piton.cache.feed;
 
+import dev.piton.api.Deadline;
 import dev.piton.api.Tip;
 import dev.piton.cache.fetch.Fetcher;
 import dev.piton.cache.fetch.Preloader;
@@ -7,6 +8,9 @@ import dev.piton.cache.objects.ObjectCache;
 import dev.piton.model.PitonException;
 import dev.piton.model.TreeId;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +32,12 @@ public final class TipWarmer implements Runnable {
   /** A cache that holds less of the tip would be slower than its peers for many jobs. */
   private static final double MIN_WARM_FRACTION = 0.75;
 
+  /** Hosts and blames still read the trees of recent tips. */
+  private static final Duration REPLACED_TREE_LIFETIME = Duration.ofSeconds(5);
+
+  private record Replacement(List<TreeId> ids, Deadline evictionTime) {}
+
+  private final Queue<Replacement> replacements = new ArrayDeque<>();
   private final Fetcher fetcher;
   private final Preloader preloader;
   private final ObjectCache objects;
@@ -81,6 +91,9 @@ public final class TipWarmer implements Runnable {
     try {
       while (true) {
         Thread.sleep(MIN_PAUSE);
+        while (!replacements.isEmpty() && replacements.element().evictionTime().isExpired()) {
+          objects.evictReplacedTrees(replacements.remove().ids());
+        }
         Tip tip = requestedTip;
         if (objects.takeLoss() || objects.getTurnoverBytes() >= nextCheckTurnoverBytes) {
           completedRoot = null;
@@ -115,6 +128,8 @@ public final class TipWarmer implements Runnable {
         nextCheckTurnoverBytes =
             objects.getTurnoverBytes() + (fits ? capacityBytes / 4 + 1 : 2 * capacityBytes);
       }
+      replacements.add(
+          new Replacement(current.replacedIds, Deadline.after(REPLACED_TREE_LIFETIME)));
       completedRoot = tip.root();
       completedTip = tip;
       hasWarmedTip = true;

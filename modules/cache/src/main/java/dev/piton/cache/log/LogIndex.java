@@ -8,9 +8,9 @@ import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The newest entry of each key, outside the heap: hash tables with linear probing and slots of 24
- * bytes. Nothing is removed. An entry of a deleted segment counts as absent, and is left behind
- * when its table is rebuilt. Thread-safe.
+ * The newest entry of each key, outside the heap if there are many: hash tables with linear probing
+ * and slots of 24 bytes. Nothing is removed. An entry of a deleted segment counts as absent, and is
+ * left behind when its table is rebuilt. Thread-safe.
  */
 final class LogIndex implements AutoCloseable {
   /** The mean, between the load factors of 0.5 and 0.75. */
@@ -18,8 +18,12 @@ final class LogIndex implements AutoCloseable {
 
   private static final int SHARD_COUNT = 64;
 
-  /** Smaller tables, 2 MiB in all, stay in the heap: freeing an arena pauses every thread. */
-  private static final int MAX_HEAP_WORD_COUNT = 4096;
+  /**
+   * Smaller tables, a 32nd of the heap in all, are arrays: freeing an arena pauses every thread,
+   * and code that C1 has compiled reads an array several times faster.
+   */
+  private static final long MAX_HEAP_WORD_COUNT =
+      Math.min(1 << 15, Runtime.getRuntime().maxMemory() / 32 / SHARD_COUNT / Long.BYTES);
 
   private static final int MIN_SLOT_COUNT = 64;
   private static final int SLOT_WORD_COUNT = 3;
@@ -64,11 +68,54 @@ final class LogIndex implements AutoCloseable {
     }
   }
 
+  /** The memory of one table. */
+  private static final class Words {
+    final int count;
+    private final long @Nullable [] array;
+    private final @Nullable Arena arena;
+    private final LongBuffer buffer;
+
+    @SuppressWarnings("MustBeClosedChecker") // See close.
+    Words(int count) {
+      this.count = count;
+      if (count <= MAX_HEAP_WORD_COUNT) {
+        arena = null;
+        array = new long[count];
+        buffer = LongBuffer.wrap(array);
+      } else {
+        arena = Arena.ofShared();
+        array = null;
+        buffer =
+            arena
+                .allocate((long) count * Long.BYTES, Long.BYTES)
+                .asByteBuffer()
+                .order(ByteOrder.nativeOrder())
+                .asLongBuffer();
+      }
+    }
+
+    long get(int index) {
+      return array != null ? array[index] : buffer.get(index);
+    }
+
+    void put(int index, long word) {
+      if (array != null) {
+        array[index] = word;
+      } else {
+        buffer.put(index, word);
+      }
+    }
+
+    void close() {
+      if (arena != null) {
+        arena.close();
+      }
+    }
+  }
+
   /** A slot is the key's hash or 0; the segment and offset; the use count, length and checksum. */
   private final class Shard {
-    private LongBuffer words = LongBuffer.allocate(MIN_SLOT_COUNT * SLOT_WORD_COUNT);
-
-    private @Nullable Arena arena;
+    private Words words = new Words(MIN_SLOT_COUNT * SLOT_WORD_COUNT);
     private int usedCount;
     private boolean isClosed;
 
@@ -103,15 +150,17 @@ final class LogIndex implements AutoCloseable {
       }
       int index = findSlot(keyHash);
       usedCount += words.get(index) == 0 ? 1 : 0;
-      words.put(index, keyHash).put(index + 1, location).put(index + 2, range);
-      if (100L * SLOT_WORD_COUNT * usedCount > 75L * words.capacity()) {
+      words.put(index, keyHash);
+      words.put(index + 1, location);
+      words.put(index + 2, range);
+      if (100L * SLOT_WORD_COUNT * usedCount > 75L * words.count) {
         rebuildTable();
       }
     }
 
     /** Returns the index of the first word of the key's slot, or of the free slot for it. */
     private int findSlot(long keyHash) {
-      int wordCount = words.capacity();
+      int wordCount = words.count;
       int index =
           SLOT_WORD_COUNT * (int) (((keyHash >>> 32) * (wordCount / SLOT_WORD_COUNT)) >>> 32);
       for (long word = words.get(index); word != 0 && word != keyHash; word = words.get(index)) {
@@ -120,42 +169,29 @@ final class LogIndex implements AutoCloseable {
       return index;
     }
 
-    @SuppressWarnings("MustBeClosedChecker") // The next rebuild, or close, frees the arena.
     private void rebuildTable() {
-      LongBuffer old = words;
-      Arena oldArena = arena;
+      Words old = words;
       long liveCount = 0;
-      for (int index = 0; index < old.capacity(); index += SLOT_WORD_COUNT) {
+      for (int index = 0; index < old.count; index += SLOT_WORD_COUNT) {
         if (old.get(index) != 0 && isLiveSegment.test((int) (old.get(index + 1) >>> 32))) {
           liveCount++;
         } else {
           old.put(index, 0);
         }
       }
-      long wordCount = SLOT_WORD_COUNT * Math.max(MIN_SLOT_COUNT, 2 * liveCount);
-      arena = wordCount > MAX_HEAP_WORD_COUNT ? Arena.ofShared() : null;
-      words =
-          arena == null
-              ? LongBuffer.allocate((int) wordCount)
-              : arena
-                  .allocate(wordCount * Long.BYTES, Long.BYTES)
-                  .asByteBuffer()
-                  .order(ByteOrder.nativeOrder())
-                  .asLongBuffer();
+      words = new Words((int) (SLOT_WORD_COUNT * Math.max(MIN_SLOT_COUNT, 2 * liveCount)));
       usedCount = 0;
-      for (int index = 0; index < old.capacity(); index += SLOT_WORD_COUNT) {
+      for (int index = 0; index < old.count; index += SLOT_WORD_COUNT) {
         if (old.get(index) != 0) {
           putSlot(old.get(index), old.get(index + 1), old.get(index + 2));
         }
       }
-      if (oldArena != null) {
-        oldArena.close();
-      }
+      old.close();
     }
 
     synchronized void close() {
-      if (!isClosed && arena != null) {
-        arena.close();
+      if (!isClosed) {
+        words.close();
       }
       isClosed = true;
     }

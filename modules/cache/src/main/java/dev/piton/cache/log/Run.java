@@ -1,6 +1,7 @@
 package dev.piton.cache.log;
 
 import dev.piton.model.ObjectFrames;
+import dev.piton.model.StoredObject;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -23,6 +24,16 @@ public final class Run {
   public static Run ofFrame(LogKey key, byte[] payload) {
     Run run = new Run(ObjectFrames.HEADER_BYTES + payload.length);
     run.addFrame(key, payload);
+    return run;
+  }
+
+  public static Run ofObjects(List<StoredObject> objects) {
+    int sizeBytes = 0;
+    for (StoredObject object : objects) {
+      sizeBytes += ObjectFrames.HEADER_BYTES + object.encoded().length;
+    }
+    Run run = new Run(sizeBytes);
+    objects.forEach(object -> run.addFrame(LogKey.ofObject(object.id()), object.encoded()));
     return run;
   }
 

@@ -50,7 +50,7 @@ public final class LocalObjects implements TreeSource {
   }
 
   private CachedObject requireObject(ObjectId id) {
-    CachedObject cached = objects.findObject(id);
+    CachedObject cached = objects.findQuietly(id);
     if (cached == null) {
       throw new MissException();
     }

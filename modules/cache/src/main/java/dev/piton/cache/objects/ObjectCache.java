@@ -29,8 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Verified objects in the heap, over an optional disk. With a disk, the page cache is the memory
- * for content, and the heap holds parsed trees and the objects of recent lands. Any object may be
- * evicted at any time. Thread-safe.
+ * for content, and the heap holds parsed trees. Any object may be evicted at any time. Thread-safe.
  */
 public final class ObjectCache implements AutoCloseable {
   private static final int MAX_MANIFEST_ID_COUNT = 16_384;
@@ -178,6 +177,12 @@ public final class ObjectCache implements AutoCloseable {
         : 0;
   }
 
+  /** As {@link #findObject}, for background work: a hit in the heap counts as no use. */
+  public @Nullable CachedObject findQuietly(ObjectId id) {
+    CachedObject cached = peekObject(id);
+    return cached != null ? cached : findObject(id);
+  }
+
   /** Looks only in the heap, and counts as neither a hit nor a use. */
   public @Nullable CachedObject peekObject(ObjectId id) {
     return memory.peekObject(id);
@@ -232,12 +237,18 @@ public final class ObjectCache implements AutoCloseable {
     }
   }
 
-  /** Adds an object that is about to be read, such as a new one, to the heap and the disk. */
-  public void admitObject(CachedObject cached) {
-    if (addToMemory(cached)) {
-      writeObject(cached.object());
-      indexManifest(cached.object());
+  /**
+   * Takes new objects, of which parents precede their children. The heap gets those that the disk
+   * does not take, and all but blobs.
+   */
+  public void admitObjects(List<CachedObject> added) {
+    List<StoredObject> unwritten = new ArrayList<>();
+    for (CachedObject cached : added) {
+      if (log != null && log.findSize(LogKey.ofObject(cached.object().id())) == 0) {
+        unwritten.add(cached.object());
+      }
     }
+    addObjects(added, unwritten.isEmpty() ? null : Run.ofObjects(unwritten), false);
   }
 
   /**
@@ -245,18 +256,21 @@ public final class ObjectCache implements AutoCloseable {
    * unless {@code isBulk}, all but blobs.
    */
   public void admitWalk(WalkRecorder walk, boolean isBulk) {
-    Run run = log == null ? null : walk.buildRun(log);
+    addObjects(walk.getObjects(), log == null ? null : walk.buildRun(log), isBulk);
+    walk.clearObjects();
+  }
+
+  private void addObjects(List<CachedObject> added, @Nullable Run run, boolean isBulk) {
     // A disk that is smaller than the heap would evict first.
     boolean isOnDisk =
         log != null && (run == null || log.appendRun(run)) && diskBytes > memory.getCapacityBytes();
     // Parents last: a walk that found a parent early would request its children again.
-    for (CachedObject cached : walk.getObjects().reversed()) {
+    for (CachedObject cached : added.reversed()) {
       if (!isOnDisk || !(isBulk || cached.object().id() instanceof BlobId)) {
         addToMemory(cached);
       }
       indexManifest(cached.object());
     }
-    walk.clearObjects();
   }
 
   /** Writes {@code walk} to the disk only, since its blobs came from there and were not hashed. */
@@ -267,10 +281,8 @@ public final class ObjectCache implements AutoCloseable {
     }
   }
 
-  private boolean addToMemory(CachedObject cached) {
-    boolean isNew = memory.addObject(cached);
-    admittedBytes.add(isNew ? cached.estimateHeapBytes() : 0);
-    return isNew;
+  private void addToMemory(CachedObject cached) {
+    admittedBytes.add(memory.addObject(cached) ? cached.estimateHeapBytes() : 0);
   }
 
   private void writeObject(StoredObject object) {
@@ -366,6 +378,13 @@ public final class ObjectCache implements AutoCloseable {
   /** Returns true once after objects were lost in any other way than by eviction. */
   public boolean takeLoss() {
     return log == null ? hasLostMemory.getAndSet(false) : log.takeLoss();
+  }
+
+  /** Frees the heap of trees that main has replaced, if the disk can serve them. */
+  public void evictReplacedTrees(List<TreeId> ids) {
+    if (hasHealthyDisk() && diskBytes > memory.getCapacityBytes()) {
+      memory.evictReplaced(ids);
+    }
   }
 
   public void evictMemory() {

@@ -1,6 +1,7 @@
 package dev.piton.cache.objects;
 
 import dev.piton.model.ObjectId;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A map of objects that is bounded by their heap size. Implementations are thread-safe. */
@@ -17,6 +18,9 @@ public interface ObjectMemory {
   long getSizeBytes();
 
   long getCapacityBytes();
+
+  /** For a policy under which the past hits of {@code ids} would keep their successors out. */
+  default void evictReplaced(List<? extends ObjectId> ids) {}
 
   void evictAll();
 }

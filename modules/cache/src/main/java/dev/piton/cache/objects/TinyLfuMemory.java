@@ -3,6 +3,7 @@ package dev.piton.cache.objects;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.piton.model.ObjectId;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the most frequently used objects, so that a scan of history does not evict the tip. */
@@ -43,6 +44,11 @@ public final class TinyLfuMemory implements ObjectMemory {
   @Override
   public long getCapacityBytes() {
     return capacityBytes;
+  }
+
+  @Override
+  public void evictReplaced(List<? extends ObjectId> ids) {
+    objects.invalidateAll(ids);
   }
 
   @Override

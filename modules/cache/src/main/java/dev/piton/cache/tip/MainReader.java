@@ -12,7 +12,6 @@ import dev.piton.model.ChangesetId;
 import dev.piton.model.CorruptDataException;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
-import dev.piton.model.StoredObject;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -143,10 +142,8 @@ public final class MainReader {
   private TipBundle readBundle(MainRequest request) {
     TipBundle bundle = upstream.beginRequest().readMain(request);
     try {
-      for (StoredObject object : bundle.objects()) {
-        upstream.recordObject(object);
-        objects.admitObject(objects.verifyObject(object));
-      }
+      bundle.objects().forEach(upstream::recordObject);
+      objects.admitObjects(bundle.objects().stream().map(objects::verifyObject).toList());
     } catch (CorruptDataException _) {
       // The objects are optional: a fetch loads the rest, and reports the damage if it recurs.
     }

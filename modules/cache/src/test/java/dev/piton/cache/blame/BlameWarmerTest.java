@@ -73,7 +73,7 @@ class BlameWarmerTest {
   private void admitTip() {
     origin.fetch(
         List.of(createWalk(origin.readMain(), "")),
-        object -> objects.admitObject(CachedObject.verify(object)));
+        object -> objects.admitObjects(List.of(CachedObject.verify(object))));
   }
 
   private void landAndFeed(FileEdit edit) {

@@ -242,7 +242,7 @@ class ObjectLogTest {
 
   @Test
   void indexFindsEveryLiveEntryAsItGrows() {
-    long[] hashes = random.longs(300_000).map(hash -> hash | 1).toArray();
+    long[] hashes = random.longs(1_000_000).map(hash -> hash | 1).toArray();
     try (LogIndex index = new LogIndex(segment -> segment % 3 != 0)) {
       for (int number = 0; number < hashes.length; number++) {
         index.putEntry(new LogEntry(hashes[number], number, number, 1 << 20, -number, number % 4));

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
+import org.jspecify.annotations.Nullable;
 
 /** Rejects requests of another epoch or history, and names both in responses. Thread-safe. */
 public final class HistoryGuard {
@@ -14,6 +15,9 @@ public final class HistoryGuard {
   private static final List<String> DIAGNOSTIC_PATH_PREFIXES =
       List.of("/v1/status", "/metrics", "/v1/stores/", "/v1/verify");
 
+  private record DerivedEpoch(HistoryId id, String epoch) {}
+
+  private volatile @Nullable DerivedEpoch lastEpoch;
   private final String configuredEpoch;
   private final ServedHistory history;
   private final Runnable upstreamCall;
@@ -91,7 +95,13 @@ public final class HistoryGuard {
   }
 
   private String getEpoch() {
-    return history.getHistoryId().deriveEpoch(configuredEpoch);
+    HistoryId id = history.getHistoryId();
+    DerivedEpoch derived = lastEpoch;
+    if (derived == null || !derived.id().equals(id)) {
+      derived = new DerivedEpoch(id, id.deriveEpoch(configuredEpoch));
+      lastEpoch = derived;
+    }
+    return derived.epoch();
   }
 
   static boolean isDiagnostic(Request request) {
