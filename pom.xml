@@ -35,6 +35,7 @@
     <module>modules/git</module>
     <module>modules/cluster</module>
     <module>modules/cli</module>
+    <module>modules/mcp</module>
     <module>tools/workload</module>
     <module>tools/checker</module>
     <module>tools/harness</module>
@@ -164,6 +165,11 @@
       </dependency>
       <dependency>
         <groupId>dev.piton</groupId>
+        <artifactId>piton-mcp</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.piton</groupId>
         <artifactId>piton-sim-workload</artifactId>
         <version>${project.version}</version>
       </dependency>
@@ -188,6 +194,11 @@
         <version>1.18.0</version>
         <type>pom</type>
         <scope>import</scope>
+      </dependency>
+      <dependency>
+        <groupId>io.modelcontextprotocol.sdk</groupId>
+        <artifactId>mcp</artifactId>
+        <version>2.2.1</version>
       </dependency>
       <dependency>
         <groupId>io.netty</groupId>

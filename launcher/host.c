@@ -8,10 +8,12 @@
 #include <ctype.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <limits.h>
 #include <malloc.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/stat.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -172,6 +174,27 @@ static int run_attempt(void) {
   return result;
 }
 
+static bool is_in_workspace(const char *working_directory) {
+  char path[PATH_MAX + sizeof "/.piton"];
+  struct stat status;
+  for (char *end = stpcpy(path, working_directory); end != NULL && end > path; end = strrchr(path, '/')) {
+    strcpy(end, "/.piton");
+    if (stat(path, &status) == 0 && S_ISDIR(status.st_mode)) return true;
+    *end = '\0';
+  }
+  return false;
+}
+
+/* Returns whether the command would read the workspace around it, which a host cannot. */
+static bool reads_workspace(char **arguments, const char *working_directory) {
+  bool searches_edits = strcmp(arguments[0], "grep") == 0;
+  for (char **argument = arguments + 1; *argument != NULL && strcmp(*argument, "--") != 0; argument++) {
+    if (strcmp(*argument, "-e") == 0 && argument[1] != NULL) argument++;
+    else if (strcmp(*argument, "--rev") == 0 || strncmp(*argument, "--rev=", strlen("--rev=")) == 0) searches_edits = false;
+  }
+  return searches_edits && is_in_workspace(working_directory);
+}
+
 static bool is_hosted(char **arguments) {
   /* Without --from, diff compares a workspace's files. */
   bool has_revisions = strcmp(arguments[0], "diff") != 0;
@@ -240,6 +263,11 @@ int run_on_host(char **arguments, const char *working_directory, bool has_jvm) {
   job.token = copy_field(getenv("PITON_TOKEN"), "");
   if (!is_hosted(arguments) || url == NULL || !is_token_valid(job.token)) {
     return COMMAND_NOT_STARTED;
+  }
+  if (reads_workspace(arguments, working_directory)) {
+    if (has_jvm) return COMMAND_NOT_STARTED;
+    fputs("piton: in a workspace, this command needs the whole distribution; name a revision, such as --rev main\n", stderr);
+    return EXIT_USAGE;
   }
   job.arguments = arguments;
   job.working_directory = working_directory;

@@ -17,6 +17,10 @@
     </dependency>
     <dependency>
       <groupId>dev.piton</groupId>
+      <artifactId>piton-mcp</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.piton</groupId>
       <artifactId>piton-pack</artifactId>
     </dependency>
     <dependency>

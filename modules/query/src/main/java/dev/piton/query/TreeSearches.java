@@ -113,12 +113,9 @@ public final class TreeSearches implements Searches {
         TreeQueries.resolveSnapshot(repository, revision, cursor, matcher.getScannedPaths());
     GrepScan scan =
         new GrepScan(
-            repository,
-            pattern,
-            cursor == null ? GrepScan.Position.START : cursor.position(),
-            page.limit());
+            pattern, cursor == null ? GrepScan.Position.START : cursor.position(), page.limit());
     GrepScan.Position end =
-        scan.scanFiles(snapshot.root(), matcher, query.isFirstMatchOnly(), accelerator);
+        scan.scanFiles(repository, snapshot.root(), matcher, query.isFirstMatchOnly(), accelerator);
     String next = end == null ? null : grepCursors.encodeCursor(snapshot.changeset(), end);
     return new GrepPage(snapshot.changeset(), snapshot.sequence(), scan.getMatches(), next);
   }

@@ -53,6 +53,7 @@ class ModuleDependencyTest {
     "server, io model api remote query merge search client consensus store cache security config",
     "cluster, io model api client security config",
     "cli, io model api query merge client consensus store cache security config server workspace mount git cluster",
+    "mcp, model api query client cli.framework",
     "sim, io model api query client cache workspace git cluster security config cli.framework",
   })
   void moduleUsesOnlyAllowedModules(String module, String allowedModules) {
@@ -70,6 +71,7 @@ class ModuleDependencyTest {
   @CsvSource({
     "com.alipay.., consensus.jraft",
     "picocli.., cli sim.command",
+    "io.modelcontextprotocol.., mcp",
     "org.eclipse.jetty.server.., server"
   })
   void libraryStaysBehindItsModule(String libraryPackage, String modules) {
@@ -128,7 +130,7 @@ class ModuleDependencyTest {
         new JarFile(Distribution.getCheckout().resolve("target/piton/lib/piton.jar").toFile())) {
       assertThat(jar.getManifest().getMainAttributes().getValue("Class-Path"))
           .contains("piton-server")
-          .doesNotContain("piton-sim");
+          .doesNotContain("piton-sim", "mcp", "reactor");
       assertThat(jar.stream()).noneMatch(entry -> entry.getName().contains("/sim/"));
     }
   }

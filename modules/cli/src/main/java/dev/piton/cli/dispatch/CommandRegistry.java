@@ -18,7 +18,6 @@ import dev.piton.cli.operations.TokenCommand;
 import dev.piton.cli.operations.VerifyCommand;
 import dev.piton.cli.read.BlameCommand;
 import dev.piton.cli.read.CatCommand;
-import dev.piton.cli.read.GrepCommand;
 import dev.piton.cli.read.ListCommand;
 import dev.piton.cli.read.LogCommand;
 import dev.piton.cli.read.ShowCommand;
@@ -27,6 +26,7 @@ import dev.piton.cli.refs.CreateRefCommand;
 import dev.piton.cli.refs.RefsCommand;
 import dev.piton.cli.review.AbandonCommand;
 import dev.piton.cli.review.DraftsCommand;
+import dev.piton.cli.search.GrepCommand;
 import dev.piton.cli.workspace.AddCommand;
 import dev.piton.cli.workspace.CheckoutCommand;
 import dev.piton.cli.workspace.CherryPickCommand;
@@ -107,6 +107,9 @@ final class CommandRegistry {
     FACTORIES.put("verify", () -> new VerifyCommand());
     FACTORIES.put("backup", () -> new BackupCommand());
     FACTORIES.put("restore", () -> new RestoreCommand());
+
+    // Agents
+    FACTORIES.put("mcp", () -> new McpCommand());
 
     // Simulation
     FACTORIES.put("demo", () -> SimulatorLoader.loadCommands().createDemoCommand());

@@ -113,7 +113,7 @@ public final class CommandRunner {
     }
   }
 
-  private static String getVersion() {
+  static String getVersion() {
     return Objects.requireNonNullElse(
         CommandRunner.class.getPackage().getImplementationVersion(), "(unpackaged)");
   }

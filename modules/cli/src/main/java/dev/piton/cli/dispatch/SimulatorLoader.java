@@ -5,27 +5,16 @@ import dev.piton.cli.framework.ExitCode;
 import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.SimulatorCommands;
 import dev.piton.cli.framework.Subcommand;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.net.URL;
-import java.net.URLClassLoader;
-import java.nio.file.DirectoryStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.ServiceLoader;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Unmatched;
 
-/**
- * Loads the simulator from {@code lib/sim} into a class loader of its own. Nodes and other commands
- * never open its jars, and an installation may omit that directory.
- */
+/** Loads the simulator from {@code lib/sim}. */
 final class SimulatorLoader {
-  private static final Path DIRECTORY =
-      Path.of(System.getProperty("piton.home", "target/piton"), "lib", "sim");
+  private static final Path DIRECTORY = Extensions.getDirectory("sim");
 
   private static @Nullable SimulatorCommands commands;
 
@@ -33,27 +22,10 @@ final class SimulatorLoader {
 
   static synchronized SimulatorCommands loadCommands() {
     if (commands == null) {
-      ClassLoader loader = new URLClassLoader(listJars(), SimulatorLoader.class.getClassLoader());
       commands =
-          ServiceLoader.load(SimulatorCommands.class, loader)
-              .findFirst()
-              .orElseGet(AbsentSimulator::new);
+          Extensions.loadService("sim", SimulatorCommands.class).orElseGet(AbsentSimulator::new);
     }
     return commands;
-  }
-
-  private static URL[] listJars() {
-    List<URL> urls = new ArrayList<>();
-    if (Files.isDirectory(DIRECTORY)) {
-      try (DirectoryStream<Path> jars = Files.newDirectoryStream(DIRECTORY, "*.jar")) {
-        for (Path jar : jars) {
-          urls.add(jar.toUri().toURL());
-        }
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-    }
-    return urls.toArray(URL[]::new);
   }
 
   @Command(description = "Part of the simulator, which is not installed.")

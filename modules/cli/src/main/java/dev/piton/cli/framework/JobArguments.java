@@ -36,7 +36,7 @@ public record JobArguments(List<String> parameters, RevisionOption revision, Jso
     }
     return new JobArguments(
         parameters,
-        new RevisionOption(revision == null ? Revision.main() : Revision.parse(revision)),
+        new RevisionOption(revision == null ? null : Revision.parse(revision)),
         new JsonOption(isJson));
   }
 }

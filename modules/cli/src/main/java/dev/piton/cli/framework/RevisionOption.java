@@ -1,6 +1,9 @@
 package dev.piton.cli.framework;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.piton.api.Revision;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The {@code --rev} mixin. */
@@ -9,17 +12,22 @@ public final class RevisionOption {
       "A revision is main, a changeset id, a sequence number, git:COMMIT, tag:NAME or branch:NAME.";
 
   @Option(names = "--rev", paramLabel = "REV", description = "Default: main. " + FORMS)
-  private Revision revision;
+  private @Nullable Revision revision;
 
   RevisionOption() {
-    this(Revision.main());
+    this(null);
   }
 
-  RevisionOption(Revision revision) {
+  RevisionOption(@Nullable Revision revision) {
     this.revision = revision;
   }
 
   public Revision getRevision() {
+    return requireNonNullElse(revision, Revision.main());
+  }
+
+  /** Returns null without the option. */
+  public @Nullable Revision findRevision() {
     return revision;
   }
 }

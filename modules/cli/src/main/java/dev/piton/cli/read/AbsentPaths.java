@@ -61,7 +61,7 @@ public final class AbsentPaths {
   }
 
   /** Throws the usage error of {@link #printWarnings} before a search prints anything. */
-  void rejectPatternsAt(Revision revision, String scope) {
+  public void rejectPatternsAt(Revision revision, String scope) {
     List<RepositoryPath> patterns = paths.stream().filter(AbsentPaths::isPattern).toList();
     new AbsentPaths(invocation, patterns).removePresentAt(revision).printWarnings(scope);
   }

@@ -81,7 +81,7 @@ public final class ListCommand implements Subcommand {
   }
 
   /** Follows an empty result. Other tools match a glob without a slash at any depth. */
-  static void warnOfRootGlobs(Invocation invocation, List<String> globs) {
+  public static void warnOfRootGlobs(Invocation invocation, List<String> globs) {
     for (String glob : globs) {
       if (!glob.contains("/") && !glob.equals("**")) {
         invocation.printWarning(

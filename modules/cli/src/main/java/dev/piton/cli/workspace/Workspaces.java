@@ -35,7 +35,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the workspace commands share. */
-final class Workspaces {
+public final class Workspaces {
   private static final int MAX_LISTED_FILE_COUNT = 1000;
 
   @FunctionalInterface
@@ -45,7 +45,15 @@ final class Workspaces {
 
   private Workspaces() {}
 
-  static Workspace openWorkspace(Invocation invocation) {
+  /**
+   * Returns null outside a workspace. The launcher sends a host no command that asks from inside
+   * one.
+   */
+  public static @Nullable Path findRoot(Invocation invocation) {
+    return invocation.isHosted() ? null : Workspace.findRoot(invocation.getWorkingDirectory());
+  }
+
+  public static Workspace openWorkspace(Invocation invocation) {
     Workspace workspace =
         Workspace.open(
             invocation.getWorkingDirectory(),

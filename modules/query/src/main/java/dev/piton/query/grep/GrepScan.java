@@ -10,6 +10,7 @@ import dev.piton.api.query.GrepPage;
 import dev.piton.model.BlobRef;
 import dev.piton.model.Decoder;
 import dev.piton.model.Encoder;
+import dev.piton.model.Limits;
 import dev.piton.model.Manifest;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
@@ -85,19 +86,41 @@ public final class GrepScan {
     }
   }
 
-  /** The part of a file from {@code offset}. {@code text} is {@code content}, one byte per char. */
-  private record Window(
-      RepositoryPath path, BlobRef blob, long offset, byte[] content, String text) {
-    Window(RepositoryPath path, BlobRef blob, long offset, byte[] content) {
-      this(path, blob, offset, content, new String(content, ISO_8859_1));
+  /** The content of one file. */
+  public interface Content {
+    long getSizeBytes();
+
+    /** Returns up to {@code maxBytes} from {@code offset}; fewer only at the end. */
+    byte[] readRange(long offset, int maxBytes);
+  }
+
+  private record BlobContent(Repository repository, BlobRef blob, BlobPrefetcher blobs)
+      implements Content {
+    @Override
+    public long getSizeBytes() {
+      return blob.sizeBytes();
     }
 
-    boolean isLast() {
-      return offset + content.length == blob.sizeBytes();
+    @Override
+    public byte[] readRange(long offset, int maxBytes) {
+      return blob.manifest() == null && offset == 0 && maxBytes >= blob.sizeBytes()
+          ? blobs.readBytes(blob)
+          : BlobRanges.readRange(repository, blob, offset, maxBytes);
     }
   }
 
-  private final Repository repository;
+  /** The part of a file from {@code offset}. {@code text} is {@code content}, one byte per char. */
+  private record Window(
+      RepositoryPath path, Content file, long offset, byte[] content, String text) {
+    Window(RepositoryPath path, Content file, long offset, byte[] content) {
+      this(path, file, offset, content, new String(content, ISO_8859_1));
+    }
+
+    boolean isLast() {
+      return offset + content.length == file.getSizeBytes();
+    }
+  }
+
   private final Prefilter prefilter;
   private final LineMatcher matcher;
   private final LinePattern pattern;
@@ -119,13 +142,11 @@ public final class GrepScan {
   private long line;
   private long offset;
 
-  public GrepScan(Repository repository, LinePattern pattern, Position start, int limit) {
-    this(repository, pattern, start, limit, PAGE_TIME);
+  public GrepScan(LinePattern pattern, Position start, int limit) {
+    this(pattern, start, limit, PAGE_TIME);
   }
 
-  GrepScan(
-      Repository repository, LinePattern pattern, Position start, int limit, Duration pageTime) {
-    this.repository = repository;
+  GrepScan(LinePattern pattern, Position start, int limit, Duration pageTime) {
     this.pattern = pattern;
     this.start = start;
     this.limit = limit;
@@ -145,7 +166,11 @@ public final class GrepScan {
 
   /** Returns where the next page starts, which is past this one's start, or null at the end. */
   public @Nullable Position scanFiles(
-      TreeId root, FileMatcher selection, boolean isFirstMatchOnly, SearchAccelerator accelerator) {
+      Repository repository,
+      TreeId root,
+      FileMatcher selection,
+      boolean isFirstMatchOnly,
+      SearchAccelerator accelerator) {
     this.isFirstMatchOnly = isFirstMatchOnly;
     pacer = accelerator.createPacer();
     // A cursor of 0.6.0 continues in the very next file, which only a scan that skips none finds.
@@ -161,7 +186,7 @@ public final class GrepScan {
       // A slow index must not leave the page without time for its files.
       restartPageTime();
       for (Difference file = files.readNextFile(); file != null; file = files.readNextFile()) {
-        if (pollPageEnd() || !scanCandidate(file, files)) {
+        if (pollPageEnd() || !scanCandidate(repository, file, files)) {
           return new Position(
               offset > 0 ? file.path() : after,
               lineOffset,
@@ -177,12 +202,24 @@ public final class GrepScan {
     }
   }
 
+  /** Returns the matches in one file that is in no repository. */
+  public static List<GrepPage.Match> scanContent(
+      RepositoryPath path, Content file, LinePattern pattern, boolean isFirstMatchOnly) {
+    GrepScan scan = new GrepScan(pattern, Position.START, Integer.MAX_VALUE);
+    scan.isFirstMatchOnly = isFirstMatchOnly;
+    do {
+      scan.restartPageTime();
+      scan.textLength = 0;
+    } while (!scan.scanFile(path, file) && (!isFirstMatchOnly || scan.matches.isEmpty()));
+    return scan.matches;
+  }
+
   private void restartPageTime() {
     deadlineNanos = System.nanoTime() + pageTime.toNanos();
   }
 
   /** Returns whether the scan is past {@code file}. */
-  private boolean scanCandidate(Difference file, CandidateFiles files) {
+  private boolean scanCandidate(Repository repository, Difference file, CandidateFiles files) {
     SearchAccelerator.Verdict verdict = files.awaitVerdict(new Deadline(deadlineNanos));
     if (verdict == SearchAccelerator.Verdict.NO_MATCH) {
       return true;
@@ -196,7 +233,7 @@ public final class GrepScan {
     }
     int matchCount = matches.size();
     BlobRef blob = ((TreeValue.File) requireNonNull(file.newValue())).blob();
-    return scanFile(file.path(), blob, files.getPrefetcher())
+    return scanFile(file.path(), new BlobContent(repository, blob, files.getPrefetcher()))
         || (isFirstMatchOnly && matches.size() > matchCount);
   }
 
@@ -221,22 +258,20 @@ public final class GrepScan {
   }
 
   /** Returns whether the scan reached the end of the file. */
-  private boolean scanFile(RepositoryPath path, BlobRef blob, BlobPrefetcher blobs) {
-    if (offset < lineOffset || offset > blob.sizeBytes()) {
+  private boolean scanFile(RepositoryPath path, Content file) {
+    if (offset < lineOffset || offset > file.getSizeBytes()) {
       throw PitonException.invalidRequest("cursor does not belong to a search of these paths");
     }
-    if (blob.manifest() == null) {
-      byte[] content = blobs.readBytes(blob);
-      return Lines.isBinary(content) || scanWindow(new Window(path, blob, 0, content));
+    if (file.getSizeBytes() <= Limits.MAX_OBJECT_BYTES) {
+      byte[] content = file.readRange(0, Limits.MAX_OBJECT_BYTES);
+      return Lines.isBinary(content) || scanWindow(new Window(path, file, 0, content));
     }
-    if (offset == 0 && BlobRanges.isBinary(repository, blob)) {
+    if (offset == 0 && Lines.isBinary(file.readRange(0, Lines.BINARY_PROBE_BYTES))) {
       return true;
     }
     Window window;
     do {
-      window =
-          new Window(
-              path, blob, offset, BlobRanges.readRange(repository, blob, offset, WINDOW_BYTES));
+      window = new Window(path, file, offset, file.readRange(offset, WINDOW_BYTES));
       if (!scanWindow(window)) {
         return false;
       }
@@ -338,8 +373,8 @@ public final class GrepScan {
     int maxBytes = MAX_CHARACTER_BYTES * (MAX_TEXT_LENGTH + 1);
     long start = lineOffset - window.offset;
     if (start < 0 || (!window.isLast() && window.text.indexOf('\n', (int) start) < 0)) {
-      byte[] content = BlobRanges.readRange(repository, window.blob, lineOffset, maxBytes);
-      return decodeLine(new Window(window.path, window.blob, lineOffset, content), 0, maxBytes);
+      byte[] content = window.file.readRange(lineOffset, maxBytes);
+      return decodeLine(new Window(window.path, window.file, lineOffset, content), 0, maxBytes);
     }
     return decodeLine(window, (int) start, maxBytes);
   }

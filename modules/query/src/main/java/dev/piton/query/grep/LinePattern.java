@@ -38,6 +38,11 @@ public final class LinePattern {
     prefilter = new Prefilter(expression);
   }
 
+  /** Returns the pattern that matches exactly {@code text}. */
+  public static String quoteLiteral(String text) {
+    return text.replaceAll("[\\\\.+*?()|\\[\\]{}^$]", "\\\\$0");
+  }
+
   private static PitonException createError(String pattern, String reason) {
     return PitonException.invalidRequest(
         "pattern=" + PitonException.quoteValue(pattern) + " is invalid: " + reason);

@@ -291,13 +291,13 @@ class GrepTest {
       position.writeTo(cursor);
       GrepScan scan =
           new GrepScan(
-              files,
               new LinePattern(source),
               Decoder.decodeAll(cursor.toByteArray(), GrepScan.Position::readFrom),
               1,
               Duration.ofSeconds(-1));
       position =
           scan.scanFiles(
+              files,
               root,
               new FileMatcher(FileSelection.ofPaths(toPaths("a"))),
               false,

@@ -2,6 +2,7 @@ package dev.piton.search.index;
 
 import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
+import dev.piton.model.CorruptDataException;
 import dev.piton.model.Manifest;
 import dev.piton.model.ObjectId;
 import dev.piton.model.StoredObject;
@@ -18,8 +19,8 @@ public interface ContentReader {
   int BATCH_COUNT = 128;
 
   /**
-   * Returns the verified objects in the order of {@code ids}, with null for any that it cannot
-   * supply. It may wait for a disk, and the calling thread must not be interrupted.
+   * Returns the objects in the order of {@code ids}, with null for any that it cannot supply. It
+   * may wait for a disk, and the calling thread must not be interrupted.
    */
   List<@Nullable StoredObject> readObjects(List<? extends ObjectId> ids);
 
@@ -35,17 +36,22 @@ public interface ContentReader {
    * @param firstObject the blob or its manifest
    */
   default boolean visitText(BlobRef blob, @Nullable StoredObject firstObject, TextVisitor visitor) {
-    if (firstObject == null) {
+    try {
+      return firstObject != null && visitParts(blob, firstObject, visitor);
+    } catch (CorruptDataException _) {
       return false;
     }
+  }
+
+  private boolean visitParts(BlobRef blob, StoredObject firstObject, TextVisitor visitor) {
     if (blob.manifest() == null) {
-      byte[] content = firstObject.decodeVerified();
+      byte[] content = firstObject.decode();
       return Lines.isBinary(content) || visitor.visitPart(content);
     }
     List<BlobId> chunks = Manifest.decode(firstObject).chunks();
     for (int index = 0; index < chunks.size(); index++) {
       StoredObject chunk = readObjects(List.of(chunks.get(index))).getFirst();
-      byte[] content = chunk == null ? null : chunk.decodeVerified();
+      byte[] content = chunk == null ? null : chunk.decode();
       if (content != null && index == 0 && Lines.isBinary(content)) {
         return true;
       } else if (content == null || !visitor.visitPart(content)) {

@@ -4,11 +4,13 @@ import static dev.piton.systemtests.mount.JobContainer.UNPRIVILEGED_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.io.FileOperations;
+import dev.piton.systemtests.harness.Distribution;
 import dev.piton.systemtests.harness.HttpApi;
 import dev.piton.systemtests.harness.MountSupport;
 import dev.piton.systemtests.harness.Polling;
 import dev.piton.systemtests.harness.TestCluster;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -35,6 +37,29 @@ class MountTest {
     MountSupport.assumeMountsAreAvailable();
     cluster = TestCluster.start("--stores", 1, "--regions", 1, "--hosts", 1);
     cluster.getApi().landFiles("Add a file", Map.of("README", "text"));
+  }
+
+  @Test
+  void agentGuidesTaskLandsWithGitAfterTestingInAMount() throws IOException {
+    cluster
+        .getApi()
+        .landFiles(
+            "Add the limits",
+            Map.of(
+                "libs/core/limits.txt",
+                "timeout = 30\n",
+                "services/api/test.sh",
+                "grep 60 \"$(dirname \"$0\")/../../libs/core/limits.txt\"\n"));
+    String guide = Files.readString(Distribution.getCheckout().resolve("docs/agent-guide.md"));
+    job.runScript(
+        "git config --global user.name Agent; git config --global user.email agent@example.com");
+    assertThat(job.runScript(guide.split("```bash\n", -1)[1].split("```", -1)[0]))
+        .contains("timeout = 60");
+    assertThat(job.runScript("piton cat libs/core/limits.txt")).isEqualTo("timeout = 60");
+    assertThat(
+            job.runScript(
+                "piton mount src >id; cd src; echo 'timeout = 61' >libs/core/new; piton grep 'timeout = 6'"))
+        .isEqualTo("libs/core/limits.txt:1:timeout = 60\nlibs/core/new:1:timeout = 61");
   }
 
   @Test

@@ -1,6 +1,7 @@
-package dev.piton.cli.read;
+package dev.piton.cli.search;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.piton.api.FileContent;
 import dev.piton.api.Repository;
@@ -18,19 +19,27 @@ import dev.piton.cli.framework.PagedListing;
 import dev.piton.cli.framework.PathArguments;
 import dev.piton.cli.framework.RevisionOption;
 import dev.piton.cli.framework.Subcommand;
+import dev.piton.cli.read.AbsentPaths;
+import dev.piton.cli.read.ListCommand;
+import dev.piton.cli.workspace.Workspaces;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.query.glob.Pathspec;
+import dev.piton.workspace.Workspace;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -39,7 +48,8 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "grep",
     description = "Search text files, and print PATH:LINE:TEXT.",
-    footer = "%nFinding no match is not an error. Put -- before a pattern that starts with -.")
+    footer =
+        "%nIn a workspace and without --rev, it searches all files of the base, with the local edits.%nFinding no match is not an error. Put -- before a pattern that starts with -.")
 public final class GrepCommand implements Subcommand {
   @Parameters(
       paramLabel = "PATTERN [PATH...]",
@@ -83,7 +93,7 @@ public final class GrepCommand implements Subcommand {
     GrepQuery query =
         new GrepQuery(
             parseSelection(arguments), options.buildPattern(patterns), options.printsPaths);
-    if (!searchRevision(invocation, query, invocation.pinRevision(revision.getRevision()))) {
+    if (!searchFiles(invocation, query, revision.findRevision())) {
       options.rejectBasicSyntax(patterns);
       ListCommand.warnOfRootGlobs(invocation, globs);
       if (options.isQuiet) {
@@ -117,26 +127,54 @@ public final class GrepCommand implements Subcommand {
   }
 
   /** Returns whether any line matches. */
-  private boolean searchRevision(Invocation invocation, GrepQuery query, Revision pinned) {
+  private boolean searchFiles(Invocation invocation, GrepQuery query, @Nullable Revision named) {
+    Path root = named == null ? Workspaces.findRoot(invocation) : null;
+    if (root == null) {
+      return searchRevision(
+          invocation,
+          query,
+          invocation.pinRevision(requireNonNullElse(named, Revision.main())),
+          null);
+    }
+    Revision base;
+    LocalEdits edits;
+    // The lock ends before the output, whose reader may run another command in the workspace.
+    try (Workspace workspace = Workspaces.openWorkspace(invocation)) {
+      base = new Revision.Id(workspace.getState().base().changeset());
+      edits = new LocalEdits(root, workspace.getStatus().scan().changes(), query);
+    }
+    return searchRevision(invocation, query, base, edits);
+  }
+
+  private boolean searchRevision(
+      Invocation invocation, GrepQuery query, Revision pinned, @Nullable LocalEdits edits) {
     AtomicBoolean hasMatch = new AtomicBoolean();
     AbsentPaths absentPaths =
         new AbsentPaths(
             invocation,
             Stream.concat(query.files().paths().stream(), query.files().excludedPaths().stream())
                 .toList());
+    Set<RepositoryPath> changedPaths = edits == null ? Set.of() : edits.getChangedPaths();
+    changedPaths.forEach(absentPaths::removeFile);
     absentPaths.rejectPatternsAt(pinned, "at this revision");
     AtomicReference<ChangesetId> searched = new AtomicReference<>();
     printResult(
         invocation,
         request -> {
-          GrepPage page = invocation.getQueries().grepFiles(pinned, query, request);
+          GrepPage stored = invocation.getQueries().grepFiles(pinned, query, request);
+          GrepPage page = edits == null ? stored : edits.applyTo(stored);
           searched.set(page.changeset());
           page.matches().forEach(match -> absentPaths.removeFile(match.path()));
           hasMatch.compareAndSet(false, !page.matches().isEmpty());
           return page;
         },
-        (path, output) ->
-            copyFile(invocation.getRepository(), requireNonNull(searched.get()), path, output));
+        (path, output) -> {
+          if (edits != null && changedPaths.contains(path)) {
+            Files.copy(edits.getFile(path), output);
+          } else {
+            copyFile(invocation.getRepository(), requireNonNull(searched.get()), path, output);
+          }
+        });
     absentPaths
         .removePresentAt(new Revision.Id(requireNonNull(searched.get())))
         .printWarnings("at this revision");

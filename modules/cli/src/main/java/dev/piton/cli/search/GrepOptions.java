@@ -1,4 +1,4 @@
-package dev.piton.cli.read;
+package dev.piton.cli.search;
 
 import static java.util.Objects.requireNonNullElse;
 
@@ -101,8 +101,7 @@ final class GrepOptions {
     List<String> branches =
         texts.stream()
             .flatMap(pattern -> Stream.of(pattern.split("\n", -1)))
-            .map(pattern ->
-                isLiteral ? pattern.replaceAll("[\\\\.+*?()|\\[\\]{}^$]", "\\\\$0") : pattern)
+            .map(pattern -> isLiteral ? LinePattern.quoteLiteral(pattern) : pattern)
             .toList();
     if (branches.size() > 1 || matchesWords) {
       branches.forEach(LinePattern::new); // An unbalanced one must not close its group.

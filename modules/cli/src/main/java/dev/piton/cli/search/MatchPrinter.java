@@ -1,4 +1,4 @@
-package dev.piton.cli.read;
+package dev.piton.cli.search;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
