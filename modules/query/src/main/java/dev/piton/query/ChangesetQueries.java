@@ -60,8 +60,6 @@ final class ChangesetQueries {
             ? statuses.startLookup(() -> repository.getDrafts().readStatuses(List.of(id)))
             : Optional::empty;
     String proposer = proposers.findProposers(List.of(new Header(id, changeset))).get(id);
-    String gitId = commitLookup.get().map(commit -> commit.id().toString()).orElse(null);
-    DraftStatus status = statusLookup.get().flatMap(list -> list.stream().findFirst()).orElse(null);
     List<FileChange> changes =
         FileLists.readPage(
             repository,
@@ -77,6 +75,10 @@ final class ChangesetQueries {
     String guardedPaths = Blobs.readText(repository, description.requireUnchanged());
     RequestContext.getCurrent()
         .holdMemory(heldBytes + PATH_BYTES * guardedPaths.chars().filter(c -> c == 0).count());
+    String message = Blobs.readText(repository, description.message());
+    // Last, so that a slow optional lookup cannot use up the deadline of a required read.
+    String gitId = commitLookup.get().map(commit -> commit.id().toString()).orElse(null);
+    DraftStatus status = statusLookup.get().flatMap(list -> list.stream().findFirst()).orElse(null);
     return new ShowPage(
         id,
         changeset.sequence(),
@@ -88,7 +90,7 @@ final class ChangesetQueries {
         description.subject(),
         proposer,
         description.time(),
-        Blobs.readText(repository, description.message()),
+        message,
         description.gitCommit() == null ? null : description.gitCommit().hex(),
         gitId,
         description.draft(),

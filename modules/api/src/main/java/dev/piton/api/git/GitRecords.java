@@ -194,7 +194,7 @@ public final class GitRecords {
   }
 
   void setTreeWatermark(long sequence) {
-    addValue(encodeKey('v', generation), encoder -> encoder.writeVarint(sequence));
+    setWatermark('v', sequence);
   }
 
   /** Returns text that is equal on all replicas with the same anchor, or null if not derived. */
@@ -213,7 +213,7 @@ public final class GitRecords {
   }
 
   void setMainWatermark(long sequence) {
-    addValue(encodeKey('w', generation), encoder -> encoder.writeVarint(sequence));
+    setWatermark('w', sequence);
   }
 
   /** Returns the log index through which the drafts are derived. */
@@ -222,7 +222,16 @@ public final class GitRecords {
   }
 
   public void setDraftWatermark(long index) {
-    addValue(encodeKey('x', generation), encoder -> encoder.writeVarint(index));
+    setWatermark('x', index);
+  }
+
+  /**
+   * A reader may see a prefix of a write, so a watermark moves behind the records that it covers.
+   */
+  private void setWatermark(char prefix, long value) {
+    byte[] key = encodeKey(prefix, generation);
+    buffer.remove(ByteBuffer.wrap(key));
+    addValue(key, encoder -> encoder.writeVarint(value));
   }
 
   /** Returns an empty buffer over the same state, for another thread. */
