@@ -1239,7 +1239,7 @@ components:
           properties:
             code:
               type: string
-              enum: [invalid_request, unauthenticated, forbidden, not_found, conflict, too_large, overloaded, unavailable]
+              enum: [invalid_request, unauthenticated, forbidden, not_found, conflict, redacted, too_large, overloaded, unavailable]
             message: {type: string}
             reason: {type: string, description: 'A cause on which a client can act: shutting_down, voter_not_current, stale_version or empty_rebase. More may follow.'}
             landed:

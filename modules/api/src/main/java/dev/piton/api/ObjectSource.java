@@ -17,8 +17,8 @@ public interface ObjectSource extends TreeSource {
   /**
    * Passes the requested objects to {@code sink} on the calling thread, in exactly the order of
    * {@link WalkStep}, repeats included. Memory stays bounded whatever the size of the response. A
-   * path that a walk does not find is skipped; an absent object is NOT_FOUND. A failure may follow
-   * any prefix of the response.
+   * path that a walk does not find is skipped; an absent object is NOT_FOUND, and a redacted one
+   * REDACTED. A failure may follow any prefix of the response.
    */
   void fetch(List<Want> wants, Consumer<StoredObject> sink);
 
@@ -56,6 +56,11 @@ public interface ObjectSource extends TreeSource {
       Walker.fetchInOrder(this, ids.stream().<Want>map(Want.Single::new).toList(), objects::add);
     }
     return objects;
+  }
+
+  /** Returns the policy that this node enforces, without a request. A client has the empty one. */
+  default Policy getPolicy() {
+    return Policy.EMPTY;
   }
 
   default StoredObject readObject(ObjectId id) {

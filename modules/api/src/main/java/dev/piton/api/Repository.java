@@ -103,11 +103,6 @@ public interface Repository extends ObjectSource {
     return new GitIndexService(this);
   }
 
-  /** Returns the policy that this node enforces, without a request. A client has the empty one. */
-  default Policy getPolicy() {
-    return Policy.EMPTY;
-  }
-
   /** Returns the draft index, without a request. */
   DraftService getDrafts();
 

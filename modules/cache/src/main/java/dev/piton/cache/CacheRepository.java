@@ -175,16 +175,17 @@ public abstract sealed class CacheRepository implements Repository, AutoCloseabl
 
   @Override
   public void fetch(List<Want> wants, Consumer<StoredObject> sink) {
-    fetcher.fetch(wants, sink);
+    fetcher.fetch(wants, getPolicy().redactions().guardSink(sink));
   }
 
   @Override
   public void resumeFetch(List<Want> wants, long skipCount, Consumer<StoredObject> sink) {
-    fetcher.resumeFetch(wants, skipCount, sink);
+    fetcher.resumeFetch(wants, skipCount, getPolicy().redactions().guardSink(sink));
   }
 
   @Override
   public StoredObject readObject(ObjectId id) {
+    getPolicy().redactions().checkObject(id);
     return fetcher.readObject(id).object();
   }
 

@@ -10,6 +10,8 @@ public enum ErrorCode {
   /** Absence is certain. */
   NOT_FOUND,
   CONFLICT,
+  /** An admin has redacted a blob that the request needs. */
+  REDACTED,
   TOO_LARGE,
   /** Shed before any effect; safe to retry. */
   OVERLOADED,

@@ -65,7 +65,8 @@ public final class ObjectFrames {
     }
   }
 
-  private static int findEnd(byte[] frames, int offset) {
+  /** Returns the offset of the frame after the one at {@code offset}. */
+  public static int findEnd(byte[] frames, int offset) {
     return offset + HEADER_BYTES + (int) INTS.get(frames, offset + ObjectId.KEY_BYTES);
   }
 }

@@ -20,6 +20,7 @@ final class FuseReply {
   private static final int ENTRY_BYTES = 128;
   private static final int DIRENT_BYTES = 24;
   private static final int BLOCK_BYTES = 4096;
+  private static final int NOTIFY_INVAL_INODE = 2;
   private static final int NOTIFY_INVAL_ENTRY = 3;
   private static final long CACHE_SECONDS = Integer.MAX_VALUE;
   private static final long NANOS_PER_SECOND = 1_000_000_000;
@@ -157,6 +158,12 @@ final class FuseReply {
     byte[] bytes = name.getBytes(UTF_8);
     buffer.putLong(Node.ROOT_ID).putInt(bytes.length).putInt(0).put(bytes).put((byte) 0);
     var _ = sendMessage(device, NOTIFY_INVAL_ENTRY, 0);
+  }
+
+  /** Has the kernel drop every cached page of a node: the offset is 0, and so is the length. */
+  void sendPageInvalidation(int device, long nodeId) {
+    buffer.putLong(nodeId).putLong(0).putLong(0);
+    var _ = sendMessage(device, NOTIFY_INVAL_INODE, 0);
   }
 
   private int sendMessage(int device, int code, long unique) {

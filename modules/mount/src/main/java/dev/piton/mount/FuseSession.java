@@ -3,7 +3,10 @@ package dev.piton.mount;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.piton.api.Deadline;
+import dev.piton.api.Redactions;
 import dev.piton.api.RequestContext;
+import dev.piton.model.BlobId;
+import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -11,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -87,9 +91,23 @@ final class FuseSession {
 
   /** Frees the kernel's inodes of a view, except those in use. It waits for lookups in the root. */
   void dropView(View view) {
+    sendNotifications(reply -> reply.sendInvalidation(device, view.getName()));
+  }
+
+  /** Drops the cached pages of the redacted files. It waits for the reads of those in progress. */
+  void dropPages(Redactions redactions) {
+    sendNotifications(reply ->
+        nodes.visitNodes((id, node) -> {
+          if (!node.isDirectory() && redactions.isRedacted(new BlobId(node.content()))) {
+            reply.sendPageInvalidation(device, id);
+          }
+        }));
+  }
+
+  private void sendNotifications(Consumer<FuseReply> sender) {
     if (userCount.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0) {
       try (Arena arena = Arena.ofConfined()) {
-        new FuseReply(arena, 0).sendInvalidation(device, view.getName());
+        sender.accept(new FuseReply(arena, 0));
       } finally {
         releaseDevice();
       }
@@ -197,7 +215,8 @@ final class FuseSession {
         current.prefetcher().fetchAround(nodes, request);
         return handler.handleRequest(request, current, reply);
       } catch (RuntimeException e) {
-        if (deadline.getRemainingNanos() < RETRY_DELAY.toNanos()) {
+        if (deadline.getRemainingNanos() < RETRY_DELAY.toNanos()
+            || (e instanceof PitonException error && error.getCode() == ErrorCode.REDACTED)) {
           throw e;
         }
         Deadline.after(RETRY_DELAY).sleepUntilExpired();

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Deadline;
 import dev.piton.api.ObjectSource;
+import dev.piton.api.Redactions;
+import dev.piton.model.BlobId;
 import dev.piton.model.Changeset;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeValue;
@@ -17,6 +19,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -215,11 +218,20 @@ public final class MountService {
     LOG.info("serving mounts, with node_count={}", nodes.getNodeCount());
   }
 
-  /** Without them, the helper fails the requests that this process leaves unanswered. */
+  /**
+   * Without them, the helper fails the requests that this process leaves unanswered. Each also
+   * applies new redactions to the page cache.
+   */
   private void sendHeartbeats(HelperConnection connection, FuseSession ownSession) {
+    Set<BlobId> droppedBlobs = Set.of();
     try (connection) {
       while (true) {
         connection.sendHeartbeat();
+        Redactions redactions = getSource().files().getRedactions();
+        if (!redactions.getBlobIds().equals(droppedBlobs)) {
+          droppedBlobs = redactions.getBlobIds();
+          executor.execute(() -> ownSession.dropPages(redactions));
+        }
         Deadline.after(HEARTBEAT_INTERVAL).sleepUntilExpired();
       }
     } catch (IOException e) {

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -137,6 +138,28 @@ final class NodeTable {
       removeFromChain(index);
       addToFreeList(index);
     }
+  }
+
+  /**
+   * Passes each node that lives throughout the call, with its id. {@code visitor} runs without the
+   * lock.
+   */
+  void visitNodes(BiConsumer<Long, Node> visitor) {
+    for (int index = getLastIndex(); index > 0; index--) {
+      long id = readId(index);
+      Node node = findNode(id);
+      if (node != null) {
+        visitor.accept(id, node);
+      }
+    }
+  }
+
+  private synchronized int getLastIndex() {
+    return slots.get(JAVA_INT, HEADER_LAST_INDEX);
+  }
+
+  private synchronized long readId(int index) {
+    return getId(index);
   }
 
   synchronized int getNodeCount() {

@@ -1,6 +1,7 @@
 package dev.piton.mount;
 
 import dev.piton.api.ObjectSource;
+import dev.piton.api.Redactions;
 import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
 import dev.piton.model.Decoder;
@@ -156,7 +157,8 @@ final class TreeFileSystem {
   private Node.Type getType(TreeValue.File file) {
     if (file.mode() == FileMode.SYMLINK
         && SymlinkTargets.isValidSize(file.sizeBytes())
-        && SymlinkTargets.isValidTarget(decodeObject(file.blob().id()))) {
+        && (getRedactions().isRedacted(file.blob().id())
+            || SymlinkTargets.isValidTarget(decodeObject(file.blob().id())))) {
       return Node.Type.SYMLINK;
     }
     return file.mode() == FileMode.EXECUTABLE ? Node.Type.EXECUTABLE : Node.Type.FILE;
@@ -164,6 +166,8 @@ final class TreeFileSystem {
 
   /** Appends {@code maxBytes} from {@code offset}, or all that the blob has from there. */
   void readContent(BlobRef blob, long offset, int maxBytes, ByteBuffer output) {
+    // A decoded chunk bypasses the check of the source.
+    getRedactions().checkObject(blob.id());
     long end = Math.min(blob.sizeBytes(), offset + maxBytes);
     for (long position = offset; position < end; ) {
       int index = (int) (position / Manifest.CHUNK_BYTES);
@@ -177,6 +181,10 @@ final class TreeFileSystem {
       output.put(content, (int) (position - chunkStart), length);
       position += length;
     }
+  }
+
+  Redactions getRedactions() {
+    return objects.getPolicy().redactions();
   }
 
   private byte[] readChunk(BlobRef blob, int index) {

@@ -16,6 +16,7 @@ import dev.piton.query.CursorCodec.Cursor;
 import dev.piton.query.patch.DiffRenames;
 import dev.piton.query.patch.FilePair;
 import dev.piton.query.patch.PatchWriter;
+import dev.piton.query.read.RedactedFiles;
 import dev.piton.query.read.Snapshot;
 import dev.piton.query.read.TreeScanner;
 import java.io.IOException;
@@ -107,6 +108,7 @@ final class TreeQueries {
       throws IOException {
     Snapshot newSnapshot = resolveSnapshot(to, null, paths);
     Snapshot oldSnapshot = resolveOldSide(from, to, newSnapshot);
+    RedactedFiles.checkDifferences(repository, oldSnapshot, newSnapshot, paths);
     PatchWriter.writePatch(
         repository,
         TreeScanner.compareRevisions(

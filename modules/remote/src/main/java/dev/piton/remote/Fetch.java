@@ -195,6 +195,13 @@ final class Fetch {
           hasSideBand ? writer.openDataBand() : writer.getRawOutput());
     } catch (UncheckedIOException e) {
       throw e.getCause();
+    } catch (PitonException e) {
+      throw e.getCode() != ErrorCode.REDACTED
+          ? e
+          : new PitonException(
+              ErrorCode.REDACTED,
+              e.getMessage() + "; leave that version out with --depth or --filter=blob:none",
+              e);
     }
     if (hasSideBand) {
       writer.writeFlush();

@@ -254,10 +254,12 @@ final class ReplicatedStore implements Store {
   public void fetch(List<Want> wants, Consumer<StoredObject> sink) {
     replica.fetch(
         wants,
-        object -> {
-          counters.fetchedObjects.increment();
-          sink.accept(object);
-        });
+        getPolicy()
+            .redactions()
+            .guardSink(object -> {
+              counters.fetchedObjects.increment();
+              sink.accept(object);
+            }));
   }
 
   @Override

@@ -5,6 +5,7 @@ import static dev.piton.store.Lands.ADMIN;
 import static dev.piton.store.Lands.assertFailsWith;
 import static dev.piton.store.Lands.createChange;
 import static dev.piton.testing.Conditions.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,6 +18,8 @@ import dev.piton.api.Policy;
 import dev.piton.api.Scope;
 import dev.piton.api.TokenInfo;
 import dev.piton.api.policy.PolicyService;
+import dev.piton.model.BlobId;
+import dev.piton.model.Digest;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
 import java.util.List;
@@ -82,5 +85,21 @@ class PolicyTest extends ClusterTestBase {
 
     assertThat(PolicyService.READ.call(cluster.getStore(1), ADMIN, true)).isEqualTo(policy);
     assertFailsWith(ErrorCode.UNAUTHENTICATED, () -> landFile(writer, "f"));
+  }
+
+  @Test
+  void redactionIsRefusedIfALandInFlightBringsItsBlobToTheTip() {
+    store.createDraft(ADMIN, createChange(GENESIS, writeText("draft", "text")));
+    List<BlobId> blobs = List.of(new BlobId(Digest.compute("text".getBytes(UTF_8))));
+    cluster.holdProposals();
+    CompletableFuture<LandResult> land = startHeldWrite(() -> landFile(writer, "f"));
+    CompletableFuture<Policy> redaction =
+        startHeldWrite(() -> PolicyService.REDACT.call(store, ADMIN, blobs));
+
+    cluster.releaseProposals();
+
+    assertThat(land.join()).isInstanceOf(LandResult.Landed.class);
+    assertThatThrownBy(redaction::join).hasMessageContaining("land its removal first");
+    assertThat(store.getPolicy()).isEqualTo(Policy.EMPTY);
   }
 }

@@ -7,6 +7,7 @@ import dev.piton.api.ServiceCall;
 import dev.piton.api.ServiceMethod;
 import dev.piton.api.ServiceRegistry;
 import dev.piton.api.TrustRule;
+import dev.piton.model.BlobId;
 import dev.piton.model.Codec;
 import java.time.Duration;
 import java.util.List;
@@ -38,8 +39,23 @@ public final class PolicyService {
   public static final ServiceMethod<String, Policy> REMOVE_RULE =
       createChange("remove-rule", Codec.STRING);
 
+  private static final Codec<List<BlobId>> BLOB_IDS =
+      new Codec<BlobId>(
+              (id, encoder) -> encoder.writeDigest(id.digest()),
+              decoder -> new BlobId(decoder.readDigest()))
+          .toListCodec();
+
+  /**
+   * Redacts all the blobs or none. INVALID_REQUEST if main's tip has one, and NOT_FOUND if one is
+   * absent.
+   */
+  public static final ServiceMethod<List<BlobId>, Policy> REDACT = createChange("redact", BLOB_IDS);
+
+  public static final ServiceMethod<List<BlobId>, Policy> UNREDACT =
+      createChange("unredact", BLOB_IDS);
+
   public static final List<ServiceMethod<?, Policy>> CHANGES =
-      List.of(REVOKE_TOKEN, REVOKE_SUBJECT, ADD_RULE, REMOVE_RULE);
+      List.of(REVOKE_TOKEN, REVOKE_SUBJECT, ADD_RULE, REMOVE_RULE, REDACT, UNREDACT);
 
   private static final Duration MAX_WAIT = Duration.ofSeconds(4);
 

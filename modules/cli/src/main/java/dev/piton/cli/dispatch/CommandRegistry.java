@@ -1,7 +1,9 @@
 package dev.piton.cli.dispatch;
 
+import dev.piton.cli.access.RedactCommand;
 import dev.piton.cli.access.RevokeCommand;
 import dev.piton.cli.access.TrustCommand;
+import dev.piton.cli.access.UnredactCommand;
 import dev.piton.cli.framework.JobArguments;
 import dev.piton.cli.framework.JobCommand;
 import dev.piton.cli.git.ExportCommand;
@@ -103,6 +105,8 @@ final class CommandRegistry {
     FACTORIES.put("token", () -> new TokenCommand());
     FACTORIES.put("revoke", () -> new RevokeCommand());
     FACTORIES.put("trust", () -> new TrustCommand());
+    FACTORIES.put("redact", () -> new RedactCommand());
+    FACTORIES.put("unredact", () -> new UnredactCommand());
     FACTORIES.put("store", () -> new StoreCommand());
     FACTORIES.put("verify", () -> new VerifyCommand());
     FACTORIES.put("backup", () -> new BackupCommand());

@@ -66,6 +66,7 @@ public record ErrorBody(Detail error) {
       case FORBIDDEN -> 403;
       case NOT_FOUND -> 404;
       case CONFLICT -> 409;
+      case REDACTED -> 410;
       case TOO_LARGE -> 413;
       case OVERLOADED -> 429;
       case UNAVAILABLE -> 503;

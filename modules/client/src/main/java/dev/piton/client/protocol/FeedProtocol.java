@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.function.UnaryOperator;
 
 /**
  * {@code POST /v1/rpc/feed}. The request is the sequence after which to start, and the response is
@@ -21,14 +22,15 @@ public final class FeedProtocol {
   private FeedProtocol() {}
 
   /** The server side. Flushes after each event, and returns only by throwing. */
-  public static void serveRequest(FeedSource source, byte[] body, OutputStream output)
+  public static void serveRequest(
+      FeedSource source, UnaryOperator<FeedEvent> filter, byte[] body, OutputStream output)
       throws IOException {
     try {
       source.streamFeed(
           Rpc.SEQUENCE.decodeRequest(body),
           event -> {
             try {
-              Frames.writeFrame(EVENT.encode(event), output);
+              Frames.writeFrame(EVENT.encode(filter.apply(event)), output);
               output.flush();
             } catch (IOException e) {
               throw new UncheckedIOException(e);

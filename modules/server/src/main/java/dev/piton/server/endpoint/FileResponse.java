@@ -13,6 +13,7 @@ import dev.piton.model.TreeValue;
 import dev.piton.server.http.Exchange;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.function.Consumer;
 
 /**
  * Sends one file. A whole file takes one fetch; a part of one takes another, for its chunks only.
@@ -20,9 +21,12 @@ import java.io.UncheckedIOException;
 final class FileResponse implements FileContent.Visitor {
   private final Exchange exchange;
   private final ChangesetId changeset;
+  private final Consumer<TreeValue.File> redactionCheck;
   private ByteRange range = ByteRange.EMPTY;
 
-  private FileResponse(Exchange exchange, ChangesetId changeset) {
+  private FileResponse(
+      Exchange exchange, ChangesetId changeset, Consumer<TreeValue.File> redactionCheck) {
+    this.redactionCheck = redactionCheck;
     this.exchange = exchange;
     this.changeset = changeset;
   }
@@ -35,7 +39,9 @@ final class FileResponse implements FileContent.Visitor {
       RepositoryPath path,
       Want.Depth depth)
       throws IOException {
-    FileResponse response = new FileResponse(exchange, changeset);
+    FileResponse response =
+        new FileResponse(
+            exchange, changeset, file -> repository.getPolicy().redactions().checkFile(path, file));
     BlobRef blob = FileContent.visitFile(repository, changeset, path, depth, response).blob();
     if (depth == Want.Depth.PATH) {
       ContentResponse.sendRange(exchange, repository, blob, response.range);
@@ -49,6 +55,7 @@ final class FileResponse implements FileContent.Visitor {
 
   @Override
   public void visitFile(TreeValue.File file) {
+    redactionCheck.accept(file);
     BlobRef blob = file.blob();
     exchange.reserveResponseMemory(blob.sizeBytes());
     exchange.setHeader("Piton-Mode", file.mode().getWireName());

@@ -16,6 +16,7 @@ import dev.piton.model.ChangesetId;
 import dev.piton.model.ObjectKind;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
+import dev.piton.query.read.RedactedFiles;
 import dev.piton.server.archive.ArchiveWriter;
 import dev.piton.server.http.Exchange;
 import dev.piton.server.http.Route;
@@ -66,6 +67,7 @@ public final class ReadEndpoints {
 
   private void serveBlob(Exchange exchange) throws IOException {
     BlobRef blob = repository.findBlob(new BlobId(exchange.getId()));
+    repository.getPolicy().redactions().checkObject(blob.id());
     exchange.reserveResponseMemory(blob.sizeBytes());
     ContentResponse.setCacheControl(exchange, true);
     ContentResponse.sendRange(
@@ -101,6 +103,7 @@ public final class ReadEndpoints {
                 : MainRequest.TIP_ONLY);
     List<RepositoryPath> paths =
         globs.isEmpty() ? named : searches.expandGlobs(changeset, named, globs, () -> {});
+    RedactedFiles.checkDownload(repository, changeset, paths);
     exchange.sendEncoded(
         "application/x-tar",
         output -> {

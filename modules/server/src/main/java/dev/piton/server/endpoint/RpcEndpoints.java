@@ -130,6 +130,9 @@ public final class RpcEndpoints {
       exchange.getCaller().checkIsAdmin();
     }
     FeedProtocol.serveRequest(
-        feed, exchange.readBodyBytes(), exchange.openEndlessResponse(Headers.BINARY_TYPE));
+        feed,
+        event -> repository.getPolicy().redactions().filterEvent(event),
+        exchange.readBodyBytes(),
+        exchange.openEndlessResponse(Headers.BINARY_TYPE));
   }
 }

@@ -122,7 +122,7 @@ public final class RequestObserver implements Consumer<RequestRecord> {
       case PitonException error ->
           switch (error.getCode()) {
             case UNAUTHENTICATED, FORBIDDEN, OVERLOADED, UNAVAILABLE -> true;
-            case INVALID_REQUEST, NOT_FOUND, CONFLICT, TOO_LARGE ->
+            case INVALID_REQUEST, NOT_FOUND, CONFLICT, REDACTED, TOO_LARGE ->
                 request.status() == RequestRecord.ABORTED;
           };
       // A client that leaves is routine: hedged reads are abandoned, and streams end no other way.

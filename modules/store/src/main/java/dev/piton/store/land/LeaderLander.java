@@ -183,6 +183,7 @@ final class LeaderLander implements AutoCloseable {
       if (land != null) {
         Policy policy = logClient.getFence().getWritePolicy();
         policy.checkNotRevoked(caller);
+        land.checkNotRedacted(policy.redactions(), objects);
         QueuedLand queued =
             new QueuedLand(
                 key,

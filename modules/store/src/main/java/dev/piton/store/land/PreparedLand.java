@@ -2,11 +2,15 @@ package dev.piton.store.land;
 
 import dev.piton.api.ImportedCommit;
 import dev.piton.api.Lineage;
+import dev.piton.api.Redactions;
 import dev.piton.api.Tip;
+import dev.piton.model.ObjectId;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
 import dev.piton.store.storage.DerivedTrees.StagedEdit;
+import dev.piton.store.storage.ObjectTable;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * A valid land that lacks only its position on main.
@@ -61,5 +65,18 @@ record PreparedLand(
       fileCount += commit.files().getFileCount();
     }
     return fileCount;
+  }
+
+  /** Throws REDACTED, so that main never gains a file that cannot be read. */
+  void checkNotRedacted(Redactions redactions, ObjectTable table) {
+    if (!redactions.isEmpty()) {
+      Function<ObjectId, StoredObject> reader = table.createReader(objects);
+      for (ImportedCommit commit : commits) {
+        commit
+            .files()
+            .iterateFiles(reader)
+            .forEachRemaining(file -> redactions.checkChunks(file.path(), file.value(), reader));
+      }
+    }
   }
 }

@@ -36,12 +36,20 @@ final class WriteRules {
   }
 
   /**
-   * Throws INVALID_REQUEST. {@code pendingObjects} is the file's content, unless that is stored.
+   * Throws INVALID_REQUEST or REDACTED. {@code pendingObjects} is the file's content, unless that
+   * is stored.
    */
   void checkFile(FileChange file, List<StoredObject> pendingObjects) {
     if (file.value() == null) {
       return;
     }
+    // First, since the rejections below may quote the content.
+    storage
+        .getPolicies()
+        .getApplied()
+        .getPolicy()
+        .redactions()
+        .checkFile(file.path(), file.value());
     GitPathRule.checkPath(file.path(), file.value().mode());
     String violation =
         GitContentRule.findViolation(

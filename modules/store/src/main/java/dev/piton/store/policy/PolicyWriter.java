@@ -3,6 +3,7 @@ package dev.piton.store.policy;
 import dev.piton.api.Caller;
 import dev.piton.api.Deadline;
 import dev.piton.api.Policy;
+import dev.piton.api.ServiceMethod;
 import dev.piton.api.ServiceRegistry;
 import dev.piton.api.TrustRule;
 import dev.piton.api.policy.PolicyService;
@@ -15,10 +16,15 @@ import dev.piton.store.storage.Storage;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Handles {@link PolicyService} on a store. One change runs at a time. Thread-safe. */
 public final class PolicyWriter {
+  private static final Logger LOG = LoggerFactory.getLogger(PolicyWriter.class);
+
   private final Storage storage;
   private final LogClient logClient;
 
@@ -32,25 +38,45 @@ public final class PolicyWriter {
 
   public void addHandlers(ServiceRegistry registry) {
     registry.addHandler(PolicyService.READ, (caller, _) -> readPolicy(caller));
-    registry.addHandler(
+    addChange(
+        registry,
         PolicyService.REVOKE_TOKEN,
-        (caller, id) ->
-            changePolicy(caller, old -> old.withRevocations(old.revocations().addTokenId(id))));
-    registry.addHandler(
+        (old, id) -> old.withRevocations(old.revocations().addTokenId(id)));
+    addChange(
+        registry,
         PolicyService.REVOKE_SUBJECT,
-        (caller, subject) ->
-            changePolicy(
-                caller,
-                old ->
-                    old.withRevocations(
-                        old.revocations()
-                            .addSubject(
-                                subject, logClient.readTime().toInstant().toEpochMilli()))));
+        (old, subject) ->
+            old.withRevocations(
+                old.revocations()
+                    .addSubject(subject, logClient.readTime().toInstant().toEpochMilli())));
+    addChange(registry, PolicyService.ADD_RULE, PolicyWriter::addRule);
+    addChange(registry, PolicyService.REMOVE_RULE, PolicyWriter::removeRule);
+    addChange(
+        registry,
+        PolicyService.REDACT,
+        (old, ids) -> new Redactor(storage, logClient).redactBlobs(old, ids));
+    addChange(
+        registry,
+        PolicyService.UNREDACT,
+        (old, ids) -> new Redactor(storage, logClient).unredactBlobs(old, ids));
+  }
+
+  private <Q> void addChange(
+      ServiceRegistry registry,
+      ServiceMethod<Q, Policy> method,
+      BiFunction<Policy, Q, Policy> change) {
     registry.addHandler(
-        PolicyService.ADD_RULE, (caller, rule) -> changePolicy(caller, old -> addRule(old, rule)));
-    registry.addHandler(
-        PolicyService.REMOVE_RULE,
-        (caller, name) -> changePolicy(caller, old -> removeRule(old, name)));
+        method,
+        (caller, request) -> {
+          Policy policy = changePolicy(caller, old -> change.apply(old, request));
+          LOG.info(
+              "subject={} has called method={} for policy_version={}: {}",
+              caller.subject(),
+              method.name(),
+              policy.version(),
+              request);
+          return policy;
+        });
   }
 
   private static Policy addRule(Policy old, TrustRule rule) {

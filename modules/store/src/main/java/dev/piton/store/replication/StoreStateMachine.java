@@ -50,7 +50,6 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
   private final BatchPipeline batches;
   private final DraftRun drafts;
   private final StateHistory history = new StateHistory();
-  private final PolicyHolder policies = new PolicyHolder();
 
   /**
    * Keeps a checkpoint between two entries. History written ahead of its tip would be wrong in a
@@ -85,12 +84,12 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
 
   /** A policy is published before the outcome of its entry. */
   public PolicyHolder getPolicies() {
-    return policies;
+    return storage.getPolicies().getApplied();
   }
 
   /** Also publishes the stored policy. */
   private StateSummary readSummary() {
-    policies.adoptPolicy(storage.getPolicies().readPolicy());
+    getPolicies().adoptPolicy(storage.getPolicies().readPolicy());
     return StateSummary.read(storage);
   }
 

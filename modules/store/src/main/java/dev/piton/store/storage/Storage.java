@@ -29,6 +29,7 @@ public final class Storage implements AutoCloseable {
   private final DraftIndex drafts;
   private final RefTable refs;
   private final BlameTable blame;
+  private final PolicyTable policies;
   private final UploadTable uploads;
   private final ReferenceIndex references;
 
@@ -51,6 +52,7 @@ public final class Storage implements AutoCloseable {
     this.drafts = new DraftIndex(database);
     this.refs = new RefTable(database);
     this.blame = new BlameTable(database);
+    this.policies = new PolicyTable(database);
     this.uploads = new UploadTable(database, objects);
     this.references = new ReferenceIndex(database, main, objects);
 
@@ -127,7 +129,7 @@ public final class Storage implements AutoCloseable {
   }
 
   public PolicyTable getPolicies() {
-    return new PolicyTable(database);
+    return policies;
   }
 
   public RefTable getRefs() {

@@ -82,6 +82,13 @@ public final class UploadTable {
     return RecordStreams.findRecord(database, Column.LOOKUPS, prefix, prefix) != null;
   }
 
+  /** Streams the stored manifests that list {@code chunk}. */
+  public Stream<ObjectId> streamManifests(BlobId chunk) {
+    byte[] prefix = Keys.encodeChunkPrefix(chunk);
+    return RecordStreams.streamRecords(database, Column.LOOKUPS, prefix)
+        .map(record -> ObjectId.fromKey(record.key(), prefix.length));
+  }
+
   /** Returns false if a manifest in {@code entryObjects} lists a chunk that was collected. */
   public boolean hasAllChunks(List<StoredObject> entryObjects) {
     return entryObjects.stream()

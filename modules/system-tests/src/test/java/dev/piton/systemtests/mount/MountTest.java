@@ -290,4 +290,31 @@ class MountTest {
     assertThat(nodeCounts[1]).isBetween(42.0, nodeCounts[0] + 200);
     assertThat(job.runScript("cat oldest/views/*/file")).isEqualTo("first".repeat(20));
   }
+
+  @Test
+  void redactionDropsTheCachedPagesOfAFile() {
+    String leak =
+        cluster
+            .getApi()
+            .landFiles("Leak", Map.of("redacted/secret", "marker", "redacted/other", "public"));
+    cluster.getApi().landFiles("Fix", Map.of("redacted/secret", "empty"));
+    String blob =
+        job.runScript(
+            "piton mount src --rev " + leak + " >&2; sha256sum src/redacted/secret | cut -c-64");
+
+    cluster.createCommand("redact", blob).runSuccessfully();
+
+    Polling.waitUntil(
+        "the read to fail",
+        () ->
+            job.createCommand("cat src/redacted/secret")
+                .run()
+                .stderr()
+                .contains("Input/output error"));
+    assertThat(job.runScript("cat src/redacted/other")).isEqualTo("public");
+    cluster.createCommand("unredact", blob).runSuccessfully();
+    Polling.waitUntil(
+        "the read to work",
+        () -> job.createCommand("cat src/redacted/secret").run().getStdout().equals("marker"));
+  }
 }

@@ -76,7 +76,7 @@ final class JobAttempt {
           case NOT_FOUND -> Outcome.NOT_FOUND;
           case INVALID_REQUEST, TOO_LARGE -> Outcome.INVALID;
           case OVERLOADED, UNAVAILABLE -> Outcome.REFUSED;
-          case UNAUTHENTICATED, FORBIDDEN, CONFLICT -> Outcome.FAILED;
+          case UNAUTHENTICATED, FORBIDDEN, CONFLICT, REDACTED -> Outcome.FAILED;
         };
     return finishCall(outcome, error.getCode().getWireName() + ": " + error.getMessage());
   }

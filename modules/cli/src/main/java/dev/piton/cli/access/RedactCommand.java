@@ -1,0 +1,57 @@
+package dev.piton.cli.access;
+
+import dev.piton.api.policy.PolicyService;
+import dev.piton.cli.framework.CommandException;
+import dev.piton.cli.framework.ExitCode;
+import dev.piton.cli.framework.Invocation;
+import dev.piton.cli.framework.JsonOption;
+import dev.piton.cli.framework.Subcommand;
+import dev.piton.model.BlobId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code piton redact}. */
+@Command(name = "redact", description = "Make every read of these blobs fail, on every node.")
+public final class RedactCommand implements Subcommand {
+  static final String ID_HELP = "The SHA-256 of a file's content, as in `piton ls --json`.";
+
+  private record Listing(List<String> blobs) {}
+
+  @Parameters(paramLabel = "BLOB_ID", description = ID_HELP)
+  private List<String> ids = new ArrayList<>();
+
+  @Option(names = "--list", description = "Print the redacted blobs.")
+  private boolean isListing;
+
+  @Mixin private JsonOption json;
+
+  @Override
+  public void run(Invocation invocation) {
+    if (isListing != ids.isEmpty()) {
+      throw new CommandException(ExitCode.USAGE, "expected either BLOB_ID or --list");
+    }
+    if (!isListing) {
+      PolicyCommands.changePolicy(invocation, PolicyService.REDACT, parseIds(ids), json);
+      return;
+    }
+    List<String> blobs =
+        PolicyCommands.readPolicy(invocation).redactions().getBlobIds().stream()
+            .map(BlobId::toString)
+            .sorted()
+            .toList();
+    if (json.isEnabled()) {
+      invocation.getStdout().printJson(new Listing(blobs));
+    } else {
+      blobs.forEach(invocation.getStdout()::printLine);
+    }
+  }
+
+  static List<BlobId> parseIds(List<String> texts) {
+    return texts.stream().map(text -> BlobId.parse(text.strip().toLowerCase(Locale.ROOT))).toList();
+  }
+}
