@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The body of one response, and the form in which it can still report an error. Not thread-safe.
@@ -23,6 +24,7 @@ public final class RemoteResponse {
   private final LongConsumer memoryReservation;
   private Consumer<GitId> commitListener = _ -> {};
   private Section section = Section.LINES;
+  private @Nullable GitId sentCommit;
 
   /**
    * @param isCompressed whether the network is slow enough to deflate a pack
@@ -50,7 +52,13 @@ public final class RemoteResponse {
 
   /** Reports that the response sends the wanted commit {@code id}. */
   void recordCommit(GitId id) {
+    sentCommit = id;
     commitListener.accept(id);
+  }
+
+  /** Returns the commit of {@link #recordCommit}, for the log. */
+  public @Nullable GitId findSentCommit() {
+    return sentCommit;
   }
 
   PacketWriter getWriter() {

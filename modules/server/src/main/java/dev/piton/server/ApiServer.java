@@ -7,6 +7,7 @@ import dev.piton.query.RepositoryQueries;
 import dev.piton.security.TokenVerifier;
 import dev.piton.server.admission.AdmissionController;
 import dev.piton.server.admission.AdmissionLimits;
+import dev.piton.server.audit.AuditLog;
 import dev.piton.server.endpoint.GitEndpoints;
 import dev.piton.server.endpoint.NodeEndpoints;
 import dev.piton.server.endpoint.NodeStatus;
@@ -46,6 +47,7 @@ final class ApiServer implements AutoCloseable {
   private final TokenVerifier tokenVerifier;
   private final ApiHandler handler;
   private final HttpServer http;
+  private final AuditLog auditLog;
   private volatile Backend backend;
   private List<Route> routes;
   private List<Meter> backendMeters = List.of();
@@ -83,6 +85,11 @@ final class ApiServer implements AutoCloseable {
     ConnectionBudget connections =
         new ConnectionBudget(limits.getConnectionMemoryBytes(), admission.getConnectionMemory());
     NodeMetrics.addAdmissionMetrics(meters, admission, connections);
+    auditLog = new AuditLog(config.name(), config.dataDirectory());
+    meters.addCounter(
+        "audit.dropped.lines",
+        "Requests that the audit log lacks",
+        () -> (double) auditLog.getDroppedCount());
     hostRoutes.addMetrics(meters);
     addBackendMetrics();
     handler =
@@ -95,11 +102,12 @@ final class ApiServer implements AutoCloseable {
               NodeStatus status = backend.getStatus();
               return new ApiHandler.Health(status.ready(), status.leader(), backend.isIsolated());
             },
-            new RequestObserver(registry));
+            new RequestObserver(registry).andThen(auditLog));
     admission.setCacheEvictor(backend::evictMemory);
     try {
       http = HttpServer.start(config.listeners(), tlsContext, handler);
     } catch (IOException | RuntimeException e) {
+      auditLog.close();
       admission.close();
       throw e;
     }
@@ -171,6 +179,7 @@ final class ApiServer implements AutoCloseable {
   public void close() {
     http.close();
     admission.close();
+    auditLog.close();
     registry.close();
   }
 

@@ -9,6 +9,7 @@ import dev.piton.api.Repository;
 import dev.piton.api.RequestContext;
 import dev.piton.model.Limits;
 import dev.piton.model.PitonException;
+import dev.piton.model.git.GitId;
 import dev.piton.remote.GitRemote;
 import dev.piton.remote.RemoteResponse;
 import dev.piton.remote.RemoteUrl;
@@ -79,6 +80,8 @@ public final class GitEndpoints {
             exchange::reserveResponseMemory);
     try (InputStream body = openBody(exchange)) {
       remote.serveUploadPack(url, exchange.findHeader(PROTOCOL_HEADER), body, response);
+      GitId commit = response.findSentCommit();
+      exchange.getReadRecord().setArguments(commit == null ? List.of() : List.of("git:" + commit));
     } catch (ZipException | EOFException e) {
       sendError(response, PitonException.invalidRequest("the body is not valid gzip"));
     } catch (PitonException e) {
@@ -97,6 +100,7 @@ public final class GitEndpoints {
               caller,
               body,
               exchange.openResponse("application/x-git-receive-pack-result"));
+      exchange.getReadRecord().setArguments(effects);
       if (!effects.isEmpty()) {
         exchange.setOutcome("push: " + PitonException.quoteValue(effects.getLast()));
       }

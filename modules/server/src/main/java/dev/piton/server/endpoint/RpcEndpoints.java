@@ -12,6 +12,7 @@ import dev.piton.client.protocol.FetchProtocol;
 import dev.piton.client.protocol.Headers;
 import dev.piton.client.protocol.Rpc;
 import dev.piton.client.protocol.ServiceRpcs;
+import dev.piton.model.ChangesetId;
 import dev.piton.server.admission.RequestClass;
 import dev.piton.server.http.Exchange;
 import dev.piton.server.http.Route;
@@ -86,9 +87,17 @@ public final class RpcEndpoints {
   private <Q, A> void serveWrite(Exchange exchange, Rpc<Q, A> rpc) throws IOException {
     Caller caller = exchange.getWriter();
     Q request = readWriteRequest(exchange, rpc);
+    exchange.getReadRecord().setWrite(request);
     A response = rpc.handler().handleRequest(repository, caller, request);
     if (response instanceof LandResult.Landed landed) {
       exchange.setOutcome(WriteEndpoints.describeLand(landed));
+      exchange.getReadRecord().addChangeset(landed.changeset());
+    } else if (response instanceof ChangesetId draft) {
+      exchange.getReadRecord().addChangeset(draft);
+    } else if (response instanceof LandResult result) {
+      exchange
+          .getReadRecord()
+          .setResult(result instanceof LandResult.Conflict ? "conflict" : "unknown");
     }
     exchange.sendBytes(Headers.BINARY_TYPE, rpc.responseCodec().encode(response));
   }

@@ -5,6 +5,7 @@ import static dev.piton.server.admission.RequestClass.LAND;
 import static dev.piton.server.admission.RequestClass.QUERY;
 
 import dev.piton.api.Caller;
+import dev.piton.api.Change;
 import dev.piton.api.DraftUpdate;
 import dev.piton.api.FileEdit;
 import dev.piton.api.LandRequest;
@@ -62,6 +63,7 @@ public final class WriteEndpoints {
     Caller caller = exchange.getWriter();
     caller.checkCanLand();
     LandRequest request = ChangeParser.parseLand(exchange.openParsedBody(), repository, caller);
+    exchange.getReadRecord().setWrite(request);
     switch (repository.land(caller, request)) {
       case LandResult.Landed landed -> {
         exchange.setOutcome(describeLand(landed));
@@ -78,10 +80,9 @@ public final class WriteEndpoints {
 
   private void serveDraft(Exchange exchange) throws IOException {
     Caller caller = exchange.getWriter();
-    sendDraft(
-        exchange,
-        repository.createDraft(
-            caller, ChangeParser.parseDraft(exchange.openParsedBody(), repository, caller)));
+    Change change = ChangeParser.parseDraft(exchange.openParsedBody(), repository, caller);
+    exchange.getReadRecord().setWrite(change);
+    sendDraft(exchange, repository.createDraft(caller, change));
   }
 
   private void serveAbandon(Exchange exchange) throws IOException {
@@ -140,6 +141,7 @@ public final class WriteEndpoints {
 
   private static void sendDraft(Exchange exchange, ChangesetId draft) throws IOException {
     exchange.setOutcome("created draft=" + draft);
+    exchange.getReadRecord().addChangeset(draft);
     exchange.sendJson(new Bodies.Created(draft));
   }
 }

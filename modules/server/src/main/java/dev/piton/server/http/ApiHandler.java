@@ -502,7 +502,9 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
           new RequestRecord(
               route,
               request.getHttpURI().getPathQuery(),
-              caller == null ? null : caller.subject(),
+              requestId,
+              request.getConnectionMetaData().getRemoteSocketAddress(),
+              caller,
               status,
               System.nanoTime() - startNanos,
               waits,

@@ -87,6 +87,7 @@ public final class Exchange {
     this.responseBody = new ResponseBody(channel, ticket);
 
     this.ticket = ticket;
+    readRecord.setPaths(query.listPathTexts());
   }
 
   public Caller getCaller() {

@@ -110,6 +110,11 @@ public final class QueryParameters {
     return text == null ? Revision.main() : Revision.parse(text);
   }
 
+  /** Returns each path that the query selects, as it is spelled. */
+  List<String> listPathTexts() {
+    return values.getOrDefault("path", List.of());
+  }
+
   public RepositoryPath getPath() {
     return RepositoryPath.parseSelector(getText("path"));
   }

@@ -1,13 +1,18 @@
 package dev.piton.server.http;
 
+import dev.piton.api.Caller;
 import dev.piton.api.RequestWaits;
+import dev.piton.client.protocol.ErrorBody;
+import dev.piton.model.ErrorCode;
+import java.net.SocketAddress;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A finished request, for metrics and the log.
  *
  * @param route null if the request was rejected before it was routed
- * @param subject null if the request was not authenticated
+ * @param client the address of the connection's other end
+ * @param caller null if the request was not authenticated
  * @param status the HTTP status, or {@link #ABORTED}
  * @param outcome what a write did
  * @param read null if the request did not reach its endpoint
@@ -16,7 +21,9 @@ import org.jspecify.annotations.Nullable;
 public record RequestRecord(
     @Nullable Route route,
     String target,
-    @Nullable String subject,
+    String requestId,
+    @Nullable SocketAddress client,
+    @Nullable Caller caller,
     int status,
     long durationNanos,
     RequestWaits waits,
@@ -29,4 +36,18 @@ public record RequestRecord(
 
   /** Stands for a job's command that failed for a cause on the job's side, such as a full disk. */
   public static final int COMMAND_FAILED = 422;
+
+  public @Nullable String subject() {
+    return caller == null ? null : caller.subject();
+  }
+
+  /** The URL of a request that was not understood may hold a misplaced token, so no log has it. */
+  public boolean isUnderstood() {
+    return route != null && status != ErrorBody.getStatus(ErrorCode.INVALID_REQUEST);
+  }
+
+  /** Returns the failure's message, unless it may quote such a URL. */
+  public @Nullable String findQuotableError() {
+    return failure != null && (isUnderstood() || caller == null) ? failure.getMessage() : null;
+  }
 }

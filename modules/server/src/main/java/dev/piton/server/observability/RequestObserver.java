@@ -138,12 +138,7 @@ public final class RequestObserver implements Consumer<RequestRecord> {
   }
 
   private static void logRequest(LoggingEventBuilder line, String endpoint, RequestRecord request) {
-    // The URL of a request that was not understood may hold a misplaced token, and its error quotes
-    // it.
-    boolean isUnderstood =
-        request.route() != null
-            && request.status() != ErrorBody.getStatus(ErrorCode.INVALID_REQUEST);
-    boolean mayQuoteError = isUnderstood || request.subject() == null;
+    boolean isUnderstood = request.isUnderstood();
     String target = request.target();
     ReadRecord read = isUnderstood ? request.read() : null;
     line.addKeyValue("endpoint", endpoint)
@@ -162,9 +157,7 @@ public final class RequestObserver implements Consumer<RequestRecord> {
         .addKeyValue("upstream_wait_ms", findWaitMillis(request, RequestWaits.Cause.UPSTREAM))
         .addKeyValue("client_wait_ms", findWaitMillis(request, RequestWaits.Cause.CLIENT))
         .addKeyValue("sent_bytes", request.sentBytes())
-        .addKeyValue(
-            "error",
-            mayQuoteError && request.failure() != null ? request.failure().getMessage() : null)
+        .addKeyValue("error", request.findQuotableError())
         .log(Objects.requireNonNullElse(request.outcome(), "request"));
   }
 }

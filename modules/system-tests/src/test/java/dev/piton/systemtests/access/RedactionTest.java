@@ -182,12 +182,7 @@ class RedactionTest {
           .withVariable("PITON_URL", url)
           .runSuccessfully();
     }
-    assertThat(
-            CLUSTER
-                .createCommand("export")
-                .run()
-                .assertExitCode(1)
-                .stderr())
+    assertThat(CLUSTER.createCommand("export").run().assertExitCode(1).stderr())
         .contains("redacted");
     assertRedacted(sendChange("/v1/land", Map.of("path", "copy", "blob", blob)));
     assertRedacted(sendChange("/v1/land", Map.of("path", "copy", "content", SECRET)));
