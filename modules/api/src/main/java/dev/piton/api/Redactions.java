@@ -131,7 +131,16 @@ public final class Redactions {
    * is none.
    */
   public Consumer<StoredObject> guardSink(Consumer<StoredObject> sink) {
-    return isEmpty() ? sink : new GuardedSink(sink);
+    if (isEmpty()) {
+      return sink;
+    }
+    // A source chooses by the type of its sink whether to build frames.
+    return sink instanceof ObjectFrames.Sink
+        ? new GuardedSink(sink)
+        : object -> {
+          checkObject(object.id());
+          sink.accept(object);
+        };
   }
 
   /** Returns {@code event} without the redacted objects. A feed may leave out any. */

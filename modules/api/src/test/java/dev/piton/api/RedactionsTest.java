@@ -28,7 +28,19 @@ class RedactionsTest {
     for (StoredObject secret : objects) {
       Redactions redactions = new Redactions(Map.of((BlobId) secret.id(), List.of()), 0);
       List<ObjectId> received = new ArrayList<>();
-      Consumer<StoredObject> sink = redactions.guardSink(object -> received.add(object.id()));
+      Consumer<StoredObject> sink =
+          redactions.guardSink(
+              new ObjectFrames.Sink() {
+                @Override
+                public void accept(StoredObject object) {
+                  received.add(object.id());
+                }
+
+                @Override
+                public void acceptFrames(byte[] frames) {
+                  ObjectFrames.sendFrames(frames, object -> received.add(object.id()));
+                }
+              });
 
       assertThatThrownBy(() -> ObjectFrames.sendFrames(encodeFrames(objects), sink))
           .hasMessageContaining(secret.id() + " is redacted");

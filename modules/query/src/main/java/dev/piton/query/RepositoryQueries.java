@@ -23,6 +23,7 @@ import dev.piton.model.ChangesetId;
 import dev.piton.model.RepositoryPath;
 import dev.piton.query.narrow.SearchAccelerator;
 import dev.piton.query.read.Proposers;
+import dev.piton.query.read.RedactedFiles;
 import dev.piton.query.read.Snapshot;
 import dev.piton.query.watch.WatchService;
 import java.io.IOException;
@@ -88,6 +89,7 @@ public final class RepositoryQueries implements Queries {
     Snapshot snapshot = Snapshot.resolveRevision(repository, revision, MainRequest.ofBlame(path));
     BlameRanges ranges =
         proposers.completeBlame(repository.readBlame(snapshot.changeset(), path)).ranges();
+    RedactedFiles.checkDownload(repository, snapshot, List.of(path));
     RequestContext.getCurrent().holdMemory(ranges.estimateHeapBytes());
     return BlameResult.of(snapshot.changeset(), snapshot.sequence(), ranges);
   }

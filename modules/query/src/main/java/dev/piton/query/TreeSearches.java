@@ -18,6 +18,7 @@ import dev.piton.query.glob.FileMatcher;
 import dev.piton.query.grep.GrepScan;
 import dev.piton.query.grep.LinePattern;
 import dev.piton.query.narrow.SearchAccelerator;
+import dev.piton.query.read.RedactedFiles;
 import dev.piton.query.read.Snapshot;
 import dev.piton.query.read.TreeScanner;
 import java.util.ArrayList;
@@ -111,6 +112,13 @@ public final class TreeSearches implements Searches {
     CursorCodec.Cursor<GrepScan.Position> cursor = grepCursors.decodeCursor(page);
     Snapshot snapshot =
         TreeQueries.resolveSnapshot(repository, revision, cursor, matcher.getScannedPaths());
+    RedactedFiles.checkSearch(
+        repository,
+        snapshot,
+        matcher.getScannedPaths(),
+        path ->
+            matcher.matchesScannedFile(path)
+                && matcher.getExcludedPaths().stream().noneMatch(path::isWithin));
     GrepScan scan =
         new GrepScan(
             pattern, cursor == null ? GrepScan.Position.START : cursor.position(), page.limit());

@@ -47,14 +47,21 @@ public final class RedactedFiles {
    */
   public static void checkDownload(
       Repository repository, ChangesetId changeset, List<RepositoryPath> paths) {
-    if (!repository.getPolicy().redactions().isEmpty()) {
-      checkFiles(
-          repository,
-          Snapshot.readSnapshot(repository, changeset),
-          () -> Tree.EMPTY_ID,
-          paths,
-          _ -> true);
+    if (repository.getPolicy().redactions().isEmpty()) {
+      return;
     }
+    // A read of main has left its tip there, so that needs no request.
+    Tip known = repository.findKnownTip();
+    Snapshot revision =
+        known != null && known.changeset().equals(changeset)
+            ? new Snapshot(changeset, known.sequence(), known.root())
+            : Snapshot.readSnapshot(repository, changeset);
+    checkDownload(repository, revision, paths);
+  }
+
+  public static void checkDownload(
+      Repository repository, Snapshot revision, List<RepositoryPath> paths) {
+    checkFiles(repository, revision, () -> Tree.EMPTY_ID, paths, _ -> true);
   }
 
   /**

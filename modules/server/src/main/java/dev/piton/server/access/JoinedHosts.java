@@ -13,9 +13,12 @@ import dev.piton.security.TokenVerifier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A region cache's list of the hosts that have joined it, in memory only. Thread-safe. */
 public final class JoinedHosts {
+  private static final Logger LOG = LoggerFactory.getLogger(JoinedHosts.class);
   private static final int MAX_HOST_COUNT = 10_000;
   private static final int MAX_REPORT_LENGTH = 128;
 
@@ -55,7 +58,12 @@ public final class JoinedHosts {
         "report length",
         (long) report.name().length() + report.state().length() + report.release().length(),
         MAX_REPORT_LENGTH);
-    reports.put(new Key(caller.subject(), report.name()), new Received(report, System.nanoTime()));
+    if (reports
+            .asMap()
+            .put(new Key(caller.subject(), report.name()), new Received(report, System.nanoTime()))
+        == null) {
+      LOG.info("host={} has joined with subject={}", report.name(), caller.subject());
+    }
   }
 
   /**

@@ -3,6 +3,9 @@ package dev.piton.server.audit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.piton.api.Caller;
+import dev.piton.api.HostService;
+import dev.piton.api.ServiceCall;
+import dev.piton.client.protocol.FetchProtocol;
 import dev.piton.server.http.RequestRecord;
 import dev.piton.server.observability.RateLimit;
 import java.io.BufferedOutputStream;
@@ -42,6 +45,7 @@ public final class AuditLog implements Consumer<RequestRecord>, AutoCloseable {
   private static final Set<String> IGNORED_PATHS = Set.of("/metrics", "/v1/status");
 
   private final String nodeName;
+  private final Path directory;
   private final Path file;
   private final long maxFileBytes;
   private final RateLimit anonymousLines = new RateLimit(MAX_ANONYMOUS_LINES_PER_SECOND);
@@ -71,7 +75,8 @@ public final class AuditLog implements Consumer<RequestRecord>, AutoCloseable {
 
   AuditLog(String nodeName, Path dataDirectory, long maxFileBytes) {
     this.nodeName = nodeName;
-    this.file = dataDirectory.resolve("audit/audit.log");
+    this.directory = dataDirectory.resolve("audit");
+    this.file = directory.resolve("audit.log");
     this.maxFileBytes = maxFileBytes;
     writer.start();
   }
@@ -89,11 +94,28 @@ public final class AuditLog implements Consumer<RequestRecord>, AutoCloseable {
         droppedCount.increment();
         return;
       }
-    } else if (caller.token().isEmpty()
-        || (request.route() != null && IGNORED_PATHS.contains(request.route().path()))) {
-      return; // A node reads for many jobs, each of which is in that node's log.
+    } else if (isRoutine(caller, request)) {
+      return;
     }
     enqueueLine(AuditEntry.formatLine(nodeName, request));
+  }
+
+  /**
+   * A node's RPCs serve many jobs, each of which is in that node's log. A joined host reports every
+   * second.
+   */
+  private static boolean isRoutine(Caller caller, RequestRecord request) {
+    String path = request.route() == null ? "" : request.route().path();
+    return IGNORED_PATHS.contains(path)
+        || (caller.token().isEmpty()
+            && (path.startsWith("/v1/rpc/") || path.equals(FetchProtocol.PATH)))
+        || (caller.isHost()
+            && request.read() != null
+            && request.read().getArguments().stream().anyMatch(AuditLog::isHostReport));
+  }
+
+  private static boolean isHostReport(Object argument) {
+    return argument instanceof ServiceCall call && call.name().equals(HostService.REPORT.name());
   }
 
   private synchronized void enqueueLine(byte[] line) {
@@ -148,9 +170,9 @@ public final class AuditLog implements Consumer<RequestRecord>, AutoCloseable {
     if (file.toFile().length() >= maxFileBytes) {
       rotateFiles();
     }
-    if (!Files.isDirectory(file.getParent())) {
+    if (!Files.isDirectory(directory)) {
       Files.createDirectory(
-          file.getParent(),
+          directory,
           PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
     }
     long totalDroppedCount = droppedCount.sum();

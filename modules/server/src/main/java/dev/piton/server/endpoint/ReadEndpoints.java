@@ -103,7 +103,7 @@ public final class ReadEndpoints {
                 : MainRequest.TIP_ONLY);
     List<RepositoryPath> paths =
         globs.isEmpty() ? named : searches.expandGlobs(changeset, named, globs, () -> {});
-    RedactedFiles.checkDownload(repository, changeset, paths);
+    RedactedFiles.checkDownload(repository, changeset, paths.isEmpty() ? selected : paths);
     exchange.sendEncoded(
         "application/x-tar",
         output -> {

@@ -50,7 +50,6 @@ class AuditLogTest {
     try (AuditLog log = new AuditLog("node", directory)) {
       log.accept(createRecord(CALLER, "/v1/file?path=a", 200, read));
       log.accept(createRecord(CALLER, "/v1/file?token=secret-token", 400, null));
-      log.accept(createRecord(new Caller("node:host-0", Scope.READ, ""), "/v1/file", 200, null));
     }
     waitForText("\"status\":400");
 

@@ -27,6 +27,7 @@ final class StateDigests {
     RecordStreams.streamRecords(database, Column.MAIN, Keys.DRAFT_PREFIX).forEach(addRecord);
     RecordStreams.streamRecords(database, Column.MAIN, Keys.CHANGE_PREFIX).forEach(addRecord);
     RecordStreams.streamRecords(database, Column.MAIN, RefTable.PREFIX).forEach(addRecord);
+    RecordStreams.streamRecords(database, Column.MAIN, Keys.POLICY).forEach(addRecord);
     RecordStreams.streamRecords(database, Column.DRAFTS, DraftKeys.STATE_BLOCK_PREFIX)
         .forEach(addRecord);
     RecordStreams.streamRecords(database, Column.LOOKUPS, Keys.UPLOAD_PREFIX)

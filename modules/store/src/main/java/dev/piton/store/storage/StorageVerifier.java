@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import dev.piton.api.ClusterVersion;
 import dev.piton.api.DraftState;
 import dev.piton.api.Lineage;
+import dev.piton.api.Policy;
 import dev.piton.api.Tip;
 import dev.piton.consensus.CorruptLogException;
 import dev.piton.model.BlobId;
@@ -209,6 +210,8 @@ public final class StorageVerifier {
         findings.runCheck(
             () -> "the refs",
             () -> actual.getRefs().verifyRefs(objects, actual.getGit().openRecords())));
+    tasks.add(() ->
+        verifyRecords(Column.MAIN, Keys.POLICY, record -> Policy.CODEC.decode(record.value())));
     tasks.add(() -> verifyRecords(Column.LOOKUPS, Keys.UPLOAD_PREFIX, this::verifyUpload));
     tasks.add(
         () -> verifyRecords(Column.LOOKUPS, Keys.IDEMPOTENCY_PREFIX, this::verifyIdempotencyKey));

@@ -109,6 +109,7 @@ class RedactionTest {
             "/v1/file?path=app/secret&rev=" + leak,
             "/v1/archive?path=app&rev=" + leak,
             "/v1/archive?rev=" + leak,
+            "/v1/archive?glob=**/secret&rev=" + leak,
             "/v1/blame?path=app/secret&rev=" + leak,
             "/v1/grep?pattern=password&rev=" + leak,
             "/v1/diff?format=patch&from=" + before + "&to=" + leak,
@@ -126,7 +127,7 @@ class RedactionTest {
                                         .body(),
                                     UTF_8))
                             .as(node.name() + target)
-                            .contains(MARKER)));
+                            .contains(target.startsWith("/v1/blame") ? HttpApi.AUTHOR : MARKER)));
     assertReadable.run();
 
     AccessChecks.changePolicy(CLUSTER, "redact", blob);
