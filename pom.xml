@@ -23,6 +23,8 @@
     <module>modules/search</module>
     <module>modules/client</module>
     <module>modules/pack</module>
+    <module>modules/bucket</module>
+    <module>modules/s3</module>
     <module>modules/consensus</module>
     <module>modules/store</module>
     <module>modules/cache</module>
@@ -65,6 +67,16 @@
       <dependency>
         <groupId>dev.piton</groupId>
         <artifactId>piton-pack</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.piton</groupId>
+        <artifactId>piton-bucket</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.piton</groupId>
+        <artifactId>piton-s3</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

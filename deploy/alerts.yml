@@ -73,6 +73,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.node }} has {{ $value | humanizePercentage }} of its disk free."
+      - alert: PitonBucketLag
+        expr: piton_bucket_lag_seconds > 10 or piton_bucket_reachable == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.node }} does not keep the bucket current."
       - alert: PitonDamagedPack
         expr: piton_packs_damaged_files > 0
         labels: {severity: critical}

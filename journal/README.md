@@ -19,6 +19,7 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 - [Repository size](repository-size.md)
 - [Packs: the format](packs.md)
 - [Sealing: each store packs what main replaced, with no log entry](sealing.md)
+- [The bucket: an archived log, with checkpoints](bucket.md)
 
 ## Landing
 

@@ -21,6 +21,10 @@
     </dependency>
     <dependency>
       <groupId>dev.piton</groupId>
+      <artifactId>piton-bucket</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.piton</groupId>
       <artifactId>piton-api</artifactId>
     </dependency>
     <dependency>

@@ -21,7 +21,7 @@
     </dependency>
     <dependency>
       <groupId>dev.piton</groupId>
-      <artifactId>piton-pack</artifactId>
+      <artifactId>piton-s3</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.piton</groupId>

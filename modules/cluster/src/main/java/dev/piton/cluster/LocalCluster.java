@@ -3,6 +3,7 @@ package dev.piton.cluster;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Scope;
+import dev.piton.config.BucketConfig;
 import dev.piton.config.ConfigException;
 import dev.piton.config.NodeConfig;
 import dev.piton.config.NodeConfig.KeyFiles;
@@ -183,6 +184,27 @@ public final class LocalCluster {
   public void updateConfig(String name, UnaryOperator<NodeConfig> update) throws IOException {
     try (DirectoryLock _ = DirectoryLock.acquire(directory)) {
       NodeConfigWriter.write(update.apply(readConfig(name)), getNode(name).configFile());
+    }
+  }
+
+  /** Gives every store {@code bucket}. Throws if that would change a running store. */
+  public void setBucket(BucketConfig bucket) throws IOException {
+    try (DirectoryLock _ = DirectoryLock.acquire(directory)) {
+      for (LocalNode store : getNodes(Role.STORE)) {
+        Path copy = NodeDirectory.of(directory, store.name()).getBucketCredentials();
+        if (store.readProcessState() != ProcessState.STOPPED
+            && !(bucket.withCredentialsFile(copy).equals(readConfig(store.name()).bucket())
+                && (bucket.credentialsFile() == null
+                    || Files.mismatch(bucket.credentialsFile(), copy) < 0))) {
+          throw new ConfigException(
+              directory,
+              "its stores run with other bucket settings; run `piton cluster down` first");
+        }
+      }
+      for (LocalNode store : getNodes(Role.STORE)) {
+        NodeProvisioner.writeConfig(
+            readConfig(store.name()), bucket, NodeDirectory.of(directory, store.name()));
+      }
     }
   }
 

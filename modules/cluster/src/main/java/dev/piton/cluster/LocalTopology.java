@@ -37,7 +37,7 @@ final class LocalTopology {
                 shape.getHeapBytes(role)));
       }
     }
-    return new Topology(nodes, shape.leaderRegion());
+    return new Topology(nodes, shape.leaderRegion(), null);
   }
 
   static Path getDataDirectory(Path directory, String nodeName) {

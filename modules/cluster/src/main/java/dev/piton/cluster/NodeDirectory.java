@@ -22,6 +22,10 @@ record NodeDirectory(Path path) {
         path.resolve("node.p12"), path.resolve("ca.pem"), path.resolve("token-keys.json"));
   }
 
+  Path getBucketCredentials() {
+    return path.resolve("bucket-credentials");
+  }
+
   Path getRaftKeyStore() {
     return path.resolve("raft.p12");
   }

@@ -1,5 +1,6 @@
 package dev.piton.cluster;
 
+import dev.piton.config.BucketConfig;
 import dev.piton.config.ConfigException;
 import dev.piton.config.NodeConfig;
 import dev.piton.config.NodeConfig.KeyFiles;
@@ -19,6 +20,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Brings node directories up to date, for local clusters and deployments alike. A file that is
@@ -46,7 +48,25 @@ final class NodeProvisioner {
   void writeNode(Topology topology, NodeSpec node, NodeDirectory directory) throws IOException {
     NodeIdentity identity = new NodeIdentity(node.name(), node.role());
     writeKeys(identity, node.address(), directory);
-    NodeConfig config = topology.createConfig(node, epoch, directory);
+    writeConfig(
+        topology.createConfig(node, epoch, directory),
+        node.role() == Role.STORE ? topology.bucket() : null,
+        directory);
+  }
+
+  /** Writes {@code base} with {@code bucket}, whose credentials the directory gets a copy of. */
+  static void writeConfig(NodeConfig base, @Nullable BucketConfig bucket, NodeDirectory directory)
+      throws IOException {
+    Path copy = directory.getBucketCredentials();
+    Path source = bucket == null ? null : bucket.credentialsFile();
+    if (source == null) {
+      Files.deleteIfExists(copy);
+    } else if (!Files.isRegularFile(source)) {
+      throw new ConfigException(source, "bucket.credentials_file is not a file");
+    } else if (Files.notExists(copy) || Files.mismatch(source, copy) >= 0) {
+      AtomicFiles.writeBytes(copy, Files.readAllBytes(source), AtomicFiles.PRIVATE);
+    }
+    NodeConfig config = base.withBucket(bucket == null ? null : bucket.withCredentialsFile(copy));
     Path configFile = directory.getConfigFile();
     writeIfChanged(configFile, NodeConfigWriter.format(config, configFile));
   }

@@ -1,7 +1,9 @@
 package dev.piton.cluster;
 
+import dev.piton.config.BucketConfig;
 import dev.piton.config.Role;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /** Formats a node's service unit. {@link TopologyFile} admits no path that needs escaping. */
 final class SystemdUnit {
@@ -43,10 +45,11 @@ final class SystemdUnit {
             file.user(),
             file.installDirectory().resolve("bin/piton"),
             directory.getConfigFile(),
-            formatNodeDirectives(node, directory));
+            formatNodeDirectives(node, directory, file.topology().bucket()));
   }
 
-  private static String formatNodeDirectives(NodeSpec node, NodeDirectory directory) {
+  private static String formatNodeDirectives(
+      NodeSpec node, NodeDirectory directory, @Nullable BucketConfig bucket) {
     StringBuilder text = new StringBuilder();
     text.append(formatWritable("StateDirectory", STATE_ROOT, node.dataDirectory()));
     if (node.role() == Role.STORE) {
@@ -54,6 +57,11 @@ final class SystemdUnit {
       text.append("ReadWritePaths=\"-")
           .append(directory.getKeyFiles().getStartedEpochsDirectory())
           .append("\"\n");
+      if (bucket != null) {
+        bucket
+            .findDirectory()
+            .ifPresent(path -> text.append("ReadWritePaths=\"-").append(path).append("\"\n"));
+      }
     }
     Path socket = node.listeners().socket();
     if (socket != null && socket.getParent() != null) {

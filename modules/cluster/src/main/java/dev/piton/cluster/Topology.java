@@ -1,5 +1,6 @@
 package dev.piton.cluster;
 
+import dev.piton.config.BucketConfig;
 import dev.piton.config.NodeConfig;
 import dev.piton.config.NodeConfig.Raft;
 import dev.piton.config.NodeConfig.StorePeer;
@@ -10,7 +11,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A cluster's nodes. The only place that decides who connects to whom. */
-record Topology(List<NodeSpec> nodes, @Nullable Integer leaderRegion) {
+record Topology(
+    List<NodeSpec> nodes, @Nullable Integer leaderRegion, @Nullable BucketConfig bucket) {
   static final int MAX_STORE_COUNT = 9;
 
   Topology {

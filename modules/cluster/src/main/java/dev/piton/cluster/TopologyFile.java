@@ -1,5 +1,6 @@
 package dev.piton.cluster;
 
+import dev.piton.config.BucketConfig;
 import dev.piton.config.HostPort;
 import dev.piton.config.NodeConfig.Listeners;
 import dev.piton.config.NodeConfigFile;
@@ -43,7 +44,8 @@ record TopologyFile(
                 "user",
                 "nodes",
                 "regions",
-                "leader_region");
+                "leader_region",
+                "bucket");
     List<TomlTable> tables = root.getTables("nodes");
     List<NodeSpec> nodes = new ArrayList<>();
     Map<String, String> ownersByResource = new HashMap<>();
@@ -61,7 +63,7 @@ record TopologyFile(
       checkUpstream(nodes.get(index), tables.get(index), nodes);
     }
     return new TopologyFile(
-        new Topology(nodes, readLeaderRegion(root, nodes)),
+        new Topology(nodes, readLeaderRegion(root, nodes), BucketConfig.readOptionalTable(root)),
         root.findValue("install_directory", TopologyFile::parsePath).orElse(Path.of("/opt/piton")),
         root.findValue("config_directory", TopologyFile::parsePath).orElse(Path.of("/etc/piton")),
         root.findValue("user", Values::parseName).orElse("piton"),

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param epoch identifies the cluster's incarnation; a restore starts a new one
  * @param upstreams the upstream nodes; empty on a store
  * @param raft present on a store only
+ * @param bucket present on a store with a continuous backup only
  */
 public record NodeConfig(
     String name,
@@ -25,7 +26,22 @@ public record NodeConfig(
     List<URI> upstreams,
     @Nullable Raft raft,
     KeyFiles keys,
-    Capacity capacity) {
+    Capacity capacity,
+    @Nullable BucketConfig bucket) {
+  public NodeConfig(
+      String name,
+      Role role,
+      int region,
+      String epoch,
+      Path dataDirectory,
+      Listeners listeners,
+      List<URI> upstreams,
+      @Nullable Raft raft,
+      KeyFiles keys,
+      Capacity capacity) {
+    this(
+        name, role, region, epoch, dataDirectory, listeners, upstreams, raft, keys, capacity, null);
+  }
 
   public NodeConfig {
     upstreams = List.copyOf(upstreams);
@@ -135,12 +151,47 @@ public record NodeConfig(
 
   public NodeConfig withCapacity(Capacity newCapacity) {
     return new NodeConfig(
-        name, role, region, epoch, dataDirectory, listeners, upstreams, raft, keys, newCapacity);
+        name,
+        role,
+        region,
+        epoch,
+        dataDirectory,
+        listeners,
+        upstreams,
+        raft,
+        keys,
+        newCapacity,
+        bucket);
+  }
+
+  public NodeConfig withBucket(@Nullable BucketConfig newBucket) {
+    return new NodeConfig(
+        name,
+        role,
+        region,
+        epoch,
+        dataDirectory,
+        listeners,
+        upstreams,
+        raft,
+        keys,
+        capacity,
+        newBucket);
   }
 
   public NodeConfig withUpstreams(List<URI> newUpstreams) {
     return new NodeConfig(
-        name, role, region, epoch, dataDirectory, listeners, newUpstreams, raft, keys, capacity);
+        name,
+        role,
+        region,
+        epoch,
+        dataDirectory,
+        listeners,
+        newUpstreams,
+        raft,
+        keys,
+        capacity,
+        bucket);
   }
 
   /** Returns a copy of a store's configuration with {@code mapper} applied to every store. */
@@ -162,7 +213,17 @@ public record NodeConfig(
         new Raft(
             old.listen(), old.keyStore(), old.trustStore(), stores, old.lostStores(), leaderRegion);
     return new NodeConfig(
-        name, role, region, epoch, dataDirectory, listeners, upstreams, newRaft, keys, capacity);
+        name,
+        role,
+        region,
+        epoch,
+        dataDirectory,
+        listeners,
+        upstreams,
+        newRaft,
+        keys,
+        capacity,
+        bucket);
   }
 
   private long getFileSystemBytes() {

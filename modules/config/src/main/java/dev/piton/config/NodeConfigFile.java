@@ -32,11 +32,15 @@ public final class NodeConfigFile {
                 "keys",
                 "capacity",
                 "raft",
+                "bucket",
                 "regions");
     String name = root.getValue("name", Values::parseName);
     Role role = root.getValue("role", Role::parse);
     if (role != Role.STORE && root.hasKey("raft")) {
       throw root.createError("raft", "only a store has Raft settings");
+    }
+    if (role != Role.STORE && root.hasKey("bucket")) {
+      throw root.createError("bucket", "only a store uses the bucket");
     }
     readObsoleteRegions(root);
     int region = root.findValue("region", Values::parseRegion).orElse(0);
@@ -50,7 +54,8 @@ public final class NodeConfigFile {
         readUpstreams(root, role),
         role == Role.STORE ? readRaft(root.getTable("raft"), name, region) : null,
         readKeys(root.getTable("keys")),
-        readCapacity(root.getTable("capacity")));
+        readCapacity(root.getTable("capacity")),
+        BucketConfig.readOptionalTable(root));
   }
 
   /**

@@ -54,6 +54,15 @@ public final class NodeConfigWriter {
     appendEntry("cache_memory", Values.formatSize(config.capacity().cacheMemoryBytes()));
     appendEntry("cache_disk", Values.formatSize(config.capacity().cacheDiskBytes()));
     appendEntry("disk_reserve", Values.formatSize(config.capacity().diskReserveBytes()));
+    BucketConfig bucket = config.bucket();
+    if (bucket != null) {
+      text.append("\n[bucket]\n");
+      appendEntry("url", bucket.formatUrl());
+      appendEntry("endpoint", bucket.endpoint());
+      appendEntry("region", bucket.region());
+      appendEntry("credentials_file", bucket.credentialsFile());
+      appendEntry("evict", bucket.evicts() ? true : null);
+    }
     if (config.role() == Role.STORE) {
       appendRaft(config.getRaft(), config.region());
     }
@@ -84,7 +93,7 @@ public final class NodeConfigWriter {
   private String formatValue(Object value) {
     Path directory = requireNonNull(file.getParent());
     return switch (value) {
-      case Number number -> number.toString();
+      case Number _, Boolean _ -> value.toString();
       case List<?> list -> list.stream().map(this::formatValue).collect(joining(", ", "[", "]"));
       case Path path when path.startsWith(directory) && !path.equals(directory) ->
           formatValue(directory.relativize(path).toString());

@@ -69,6 +69,14 @@ public final class TomlTable {
     return node.has(key);
   }
 
+  /** Returns false if the key is absent. */
+  public boolean isTrue(String key) {
+    if (node.has(key) && !node.get(key).isBoolean()) {
+      throw createError(key, "expected true or false, without quotes");
+    }
+    return node.path(key).asBoolean(false);
+  }
+
   public <T> T getValue(String key, Function<String, T> parser) {
     return findValue(key, parser).orElseThrow(() -> createError(key, "a value is required"));
   }

@@ -97,6 +97,17 @@ public interface ReplicatedLog extends AutoCloseable {
     return false;
   }
 
+  /**
+   * Returns the first data entries after {@code afterIndex}, of about {@code maxBytes}; or nothing
+   * if the log has dropped one of them. The list is empty until the local disk has the next.
+   *
+   * @param appliedIndex the last to return, which the state machine had applied before the call
+   */
+  default Optional<List<CommittedEntry>> readAppliedEntries(
+      long afterIndex, long appliedIndex, int maxBytes) {
+    return Optional.empty();
+  }
+
   /** Saves a snapshot soon, if an entry has been applied since the last. */
   default void requestSnapshot() {}
 

@@ -69,7 +69,7 @@ public final class BlockingCalls {
   }
 
   @SuppressWarnings("unchecked") // A call's only checked exception is E.
-  static <T, E extends Exception> T awaitResult(CompletableFuture<T> result) throws E {
+  public static <T, E extends Exception> T awaitResult(CompletableFuture<T> result) throws E {
     try {
       return result.join();
     } catch (CompletionException e) {

@@ -17,6 +17,7 @@ import dev.piton.server.endpoint.NodeStatus;
 import dev.piton.server.http.Route;
 import dev.piton.server.observability.Meters;
 import dev.piton.server.observability.NodeMetrics;
+import dev.piton.server.store.ConfiguredBucket;
 import dev.piton.server.store.LeadershipHandover;
 import dev.piton.server.store.MembershipEndpoints;
 import dev.piton.server.store.SpaceRecovery;
@@ -27,6 +28,7 @@ import dev.piton.server.store.StoreStatusReader;
 import dev.piton.store.Store;
 import dev.piton.store.StoreOptions;
 import dev.piton.store.StoreStatus;
+import dev.piton.store.archive.BucketOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -90,7 +92,10 @@ final class StoreBackend implements Backend {
             StoreSettings.getDatabaseDirectory(stateDirectory),
             config.name(),
             config.getDiskReserveBytes(),
-            fatalErrorHandler);
+            fatalErrorHandler,
+            config.bucket() == null
+                ? null
+                : new BucketOptions(new ConfiguredBucket(config.bucket()), config.epoch()));
     AtomicBoolean mayBeginLog = new AtomicBoolean();
     ReplicatedLogOptions logOptions =
         StoreSettings.createLogOptions(config, stateDirectory, mayBeginLog::get);
@@ -198,6 +203,18 @@ final class StoreBackend implements Backend {
         "packs.sequence",
         "The sequence through which history is sealed",
         () -> store.getPacks().getStatus().sealedSequence());
+    store
+        .findArchiver()
+        .ifPresent(archiver -> {
+          meters.addGauge(
+              "bucket.lag.seconds",
+              "On the leader, the time whose writes a restore from the bucket may lack",
+              () -> archiver.getLag().toMillis() / 1e3);
+          meters.addGauge(
+              "bucket.reachable",
+              "0 if the store's last check of the bucket failed",
+              () -> archiver.isReachable() ? 1 : 0);
+        });
     meters.addGauge(
         "packs.bytes",
         "The size of the packs and their indexes",

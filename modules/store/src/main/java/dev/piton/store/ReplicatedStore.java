@@ -37,6 +37,7 @@ import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
 import dev.piton.model.Tree;
 import dev.piton.model.TreeId;
+import dev.piton.store.archive.Archiver;
 import dev.piton.store.entry.UploadCommand;
 import dev.piton.store.land.Admission;
 import dev.piton.store.land.ChangeLocks;
@@ -55,6 +56,7 @@ import java.io.InputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -91,6 +93,7 @@ final class ReplicatedStore implements Store {
   private final UploadCollector uploadCollector;
   private final StaleDraftRepair draftRepair;
   private final StorePacks packs;
+  private final @Nullable Archiver archiver;
 
   private ReplicatedStore(
       StoreOptions options,
@@ -143,6 +146,17 @@ final class ReplicatedStore implements Store {
     gitIndex.addHandlers(services.getRegistry());
     lander.addHandlers(services.getRegistry(), gitIndex);
     services.getRegistry().addHandler(ChangeRecord.READ, (_, ids) -> drafts.readChanges(ids));
+    archiver =
+        options.bucket() == null
+            ? null
+            : new Archiver(
+                options.bucket(),
+                options.nodeId(),
+                storage,
+                machine,
+                log,
+                logClient,
+                options.dataDirectory().resolve("uploading"));
     packs =
         new StorePacks(
             this,
@@ -177,6 +191,11 @@ final class ReplicatedStore implements Store {
     return packs;
   }
 
+  @Override
+  public Optional<Archiver> findArchiver() {
+    return Optional.ofNullable(archiver);
+  }
+
   UploadCollector getUploadCollector() {
     return uploadCollector;
   }
@@ -196,7 +215,11 @@ final class ReplicatedStore implements Store {
     try {
       return openWithStorage(
           new StoreOptions(
-              options.dataDirectory(), options.nodeId(), options.diskReserveBytes(), handler),
+              options.dataDirectory(),
+              options.nodeId(),
+              options.diskReserveBytes(),
+              handler,
+              options.bucket()),
           logFactory,
           peers);
     } catch (IOException | RuntimeException e) {
@@ -425,6 +448,9 @@ final class ReplicatedStore implements Store {
     gitReplica.comparison().close();
     gitFollower.close();
     lander.close();
+    if (archiver != null) {
+      archiver.close();
+    }
     packs.stopAround(() -> {
       log.close();
       storage.close();

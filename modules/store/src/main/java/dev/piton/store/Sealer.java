@@ -49,6 +49,9 @@ final class Sealer implements AutoCloseable {
 
   private static final Duration SNAPSHOT_TIMEOUT = Duration.ofMinutes(10);
 
+  /** A snapshot drops the log before the previous one, which followers and the bucket may lack. */
+  private static final Duration SNAPSHOT_INTERVAL = Duration.ofSeconds(3);
+
   /** Beyond the reserve, for the writes between two checks of the free space. */
   private static final long SPACE_MARGIN_BYTES = 256L << 20;
 
@@ -74,6 +77,8 @@ final class Sealer implements AutoCloseable {
 
   /** A snapshot through this log index links files that the database has dropped; or -1. */
   private long staleSnapshotIndex = -1;
+
+  private Deadline nextSnapshotRequest = Deadline.after(Duration.ZERO);
 
   /**
    * @param derivedSequence the sequence through which every derivation has read the objects
@@ -219,8 +224,10 @@ final class Sealer implements AutoCloseable {
   private boolean requestFreshSnapshot() {
     LogStatus status = log.getStatus();
     if (status.snapshotIndex() <= staleSnapshotIndex
-        && status.appliedIndex() > staleSnapshotIndex) {
+        && status.appliedIndex() > staleSnapshotIndex
+        && nextSnapshotRequest.isExpired()) {
       log.requestSnapshot();
+      nextSnapshotRequest = Deadline.after(SNAPSHOT_INTERVAL);
     }
     return status.snapshotIndex() > staleSnapshotIndex;
   }

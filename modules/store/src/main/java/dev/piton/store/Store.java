@@ -10,6 +10,7 @@ import dev.piton.consensus.ReplicatedLog;
 import dev.piton.consensus.ReplicatedLogOptions;
 import dev.piton.consensus.ReplicatedStateMachine;
 import dev.piton.consensus.jraft.Replica;
+import dev.piton.store.archive.Archiver;
 import dev.piton.store.replication.StoreCounters;
 import dev.piton.store.replication.StoreStateMachine;
 import dev.piton.store.storage.Storage;
@@ -17,6 +18,7 @@ import dev.piton.store.storage.WriteBuffer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -83,6 +85,9 @@ public interface Store extends Repository, FeedSource, AutoCloseable {
   PolicyHolder getPolicies();
 
   StorePacks getPacks();
+
+  /** Returns nothing unless the store has a bucket. */
+  Optional<Archiver> findArchiver();
 
   /** Returns the handlers of this store's services, to which a capability adds its own. */
   ServiceRegistry getServices();

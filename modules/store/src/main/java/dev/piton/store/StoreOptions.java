@@ -1,7 +1,9 @@
 package dev.piton.store;
 
+import dev.piton.store.archive.BucketOptions;
 import java.nio.file.Path;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The configuration of one store.
@@ -16,4 +18,13 @@ public record StoreOptions(
     Path dataDirectory,
     String nodeId,
     long diskReserveBytes,
-    Consumer<Throwable> fatalErrorHandler) {}
+    Consumer<Throwable> fatalErrorHandler,
+    @Nullable BucketOptions bucket) {
+  public StoreOptions(
+      Path dataDirectory,
+      String nodeId,
+      long diskReserveBytes,
+      Consumer<Throwable> fatalErrorHandler) {
+    this(dataDirectory, nodeId, diskReserveBytes, fatalErrorHandler, null);
+  }
+}

@@ -9,6 +9,7 @@ import dev.piton.consensus.LogStatus;
 import dev.piton.consensus.ReplicatedLog;
 import dev.piton.consensus.ReplicatedStateMachine;
 import dev.piton.consensus.Voter;
+import dev.piton.store.archive.BucketOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -39,6 +40,11 @@ final class FakeCluster implements AutoCloseable {
   private volatile int leaderIndex;
   private volatile int lastVoterRelease = ReplicatedLog.CURRENT_RELEASE;
   volatile boolean isLogFull;
+
+  /** The entries that {@link ReplicatedLog#readAppliedEntries} no longer returns. */
+  volatile long droppedEntryCount;
+
+  private final @Nullable BucketOptions bucket;
   private long term = 1;
   private boolean isHoldingProposals;
 
@@ -49,6 +55,12 @@ final class FakeCluster implements AutoCloseable {
   }
 
   FakeCluster(Path directory, int storeCount, long diskReserveBytes) throws IOException {
+    this(directory, storeCount, diskReserveBytes, null);
+  }
+
+  FakeCluster(Path directory, int storeCount, long diskReserveBytes, @Nullable BucketOptions bucket)
+      throws IOException {
+    this.bucket = bucket;
     this.directory = directory;
     this.diskReserveBytes = diskReserveBytes;
     for (int index = 0; index < storeCount; index++) {
@@ -85,7 +97,8 @@ final class FakeCluster implements AutoCloseable {
                 getDataDirectory(index),
                 Integer.toString(index),
                 diskReserveBytes,
-                fatalError::complete),
+                fatalError::complete,
+                bucket),
             replica::attachMachine,
             id -> getStore(Integer.parseInt(id)));
   }
@@ -294,6 +307,17 @@ final class FakeCluster implements AutoCloseable {
           null,
           List.of(),
           false);
+    }
+
+    @Override
+    public Optional<List<CommittedEntry>> readAppliedEntries(
+        long afterIndex, long appliedIndex, int maxBytes) {
+      return afterIndex < droppedEntryCount
+          ? Optional.empty()
+          : Optional.of(
+              streamEntriesAfter(afterIndex)
+                  .limit(Math.min(appliedIndex - afterIndex, 5))
+                  .toList());
     }
 
     @Override

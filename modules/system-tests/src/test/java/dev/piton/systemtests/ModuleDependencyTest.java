@@ -41,18 +41,20 @@ class ModuleDependencyTest {
     "search, io model api query",
     "client, model api",
     "pack, io model",
+    "bucket, io",
+    "s3, bucket",
     "consensus, io",
     "config, io model",
     "security, io model api config",
-    "store, io model api pack query consensus",
+    "store, io bucket model api pack query consensus",
     "cache, io model api query",
     "mount, model api",
     "workspace, model api query merge",
     "git, model api query",
     "remote, model api query git",
-    "server, io model api remote query merge search client consensus store cache security config",
+    "server, io bucket model api remote query merge search client consensus store cache security config",
     "cluster, io model api client security config",
-    "cli, io model api query merge client consensus store cache security config server workspace mount git cluster",
+    "cli, io bucket model api query merge client consensus store cache security config server workspace mount git cluster",
     "mcp, model api query client cli.framework",
     "sim, io model api query client cache workspace git cluster security config cli.framework",
   })
@@ -70,6 +72,7 @@ class ModuleDependencyTest {
   @ParameterizedTest
   @CsvSource({
     "com.alipay.., consensus.jraft",
+    "software.amazon.., s3",
     "picocli.., cli sim.command",
     "io.modelcontextprotocol.., mcp",
     "org.eclipse.jetty.server.., server"

@@ -5,6 +5,7 @@ import dev.piton.cli.framework.CommandException;
 import dev.piton.cli.framework.ExitCode;
 import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.Subcommand;
+import dev.piton.io.Extensions;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 

@@ -5,6 +5,7 @@ import dev.piton.cli.framework.ExitCode;
 import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.SimulatorCommands;
 import dev.piton.cli.framework.Subcommand;
+import dev.piton.io.Extensions;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

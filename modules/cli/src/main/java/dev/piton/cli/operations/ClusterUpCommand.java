@@ -11,8 +11,13 @@ import dev.piton.cli.framework.Subcommand;
 import dev.piton.cli.framework.TerminalText;
 import dev.piton.cluster.ClusterShape;
 import dev.piton.cluster.LocalCluster;
+import dev.piton.config.BucketConfig;
+import dev.piton.server.store.ConfiguredBucket;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -70,14 +75,24 @@ final class ClusterUpCommand implements Subcommand {
       description = "Heap of every other node (default: 1GiB).")
   private @Nullable Long serverHeapBytes;
 
+  @Option(
+      names = "--bucket",
+      paramLabel = "FILE",
+      description = "Back up continuously to the bucket that this file describes.")
+  private @Nullable Path bucketFile;
+
   @Mixin private JsonOption json;
 
   @Override
   public void run(Invocation invocation) throws Exception {
+    BucketConfig bucket = bucketFile == null ? null : checkBucket(bucketFile);
     LocalCluster cluster =
         LocalCluster.exists(directory)
             ? openCluster()
             : LocalCluster.create(directory, applyOptions(ClusterShape.DEFAULT));
+    if (bucket != null) {
+      cluster.setBucket(bucket);
+    }
     try (ProgressReporter progress = invocation.startProgress()) {
       cluster.start(
           ClusterCommand.createLauncher(invocation), line -> progress.updateStatus(() -> line));
@@ -90,6 +105,17 @@ final class ClusterUpCommand implements Subcommand {
               "\nSet PITON_URL to a host's URL, and PITON_TOKEN to the token in "
                   + TerminalText.quotePath(directory.resolve("cluster.json")));
     }
+  }
+
+  private static BucketConfig checkBucket(Path file) throws IOException {
+    BucketConfig bucket = BucketConfig.readFile(file);
+    if (bucket.findDirectory().isPresent()) {
+      Files.createDirectories(
+          bucket.findDirectory().get(),
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    }
+    new ConfiguredBucket(bucket).openBucket().checkAccess("cluster-up-" + UUID.randomUUID());
+    return bucket;
   }
 
   private LocalCluster openCluster() throws IOException {

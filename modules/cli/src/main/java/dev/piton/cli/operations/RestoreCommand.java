@@ -2,6 +2,7 @@ package dev.piton.cli.operations;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.api.Tip;
 import dev.piton.cli.framework.CommandException;
 import dev.piton.cli.framework.ExitCode;
 import dev.piton.cli.framework.Invocation;
@@ -10,12 +11,18 @@ import dev.piton.cli.framework.ProgressReporter;
 import dev.piton.cli.framework.Subcommand;
 import dev.piton.cluster.ClusterShape;
 import dev.piton.cluster.LocalCluster;
+import dev.piton.config.BucketConfig;
+import dev.piton.config.ConfigException;
 import dev.piton.config.NodeConfigFile;
+import dev.piton.io.FileOperations;
 import dev.piton.model.ChangesetId;
 import dev.piton.server.backup.BackupDirectory;
 import dev.piton.server.backup.BackupManifest;
+import dev.piton.server.store.ConfiguredBucket;
 import dev.piton.server.store.StoreRestorer;
+import dev.piton.store.archive.BucketRestore;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -26,10 +33,28 @@ import picocli.CommandLine.Parameters;
 /** {@code piton restore}. */
 @Command(
     name = "restore",
-    description = "Create a cluster, or one store's data, from the backup in DIR.")
+    description = "Create a cluster, or one store's data, from the backup in DIR or from a bucket.")
 public final class RestoreCommand implements Subcommand {
-  @Parameters(paramLabel = "DIR", description = "The backup's directory.")
-  private Path directory;
+  @Parameters(arity = "0..1", paramLabel = "DIR", description = "The backup's directory.")
+  private @Nullable Path directory;
+
+  @Option(
+      names = "--bucket",
+      paramLabel = "FILE",
+      description = "Restore from the bucket that this file describes.")
+  private @Nullable Path bucketFile;
+
+  @Option(
+      names = "--to-sequence",
+      paramLabel = "N",
+      description = "With --bucket: stop after this changeset (default: restore everything).")
+  private @Nullable Long targetSequence;
+
+  @Option(
+      names = "--history",
+      paramLabel = "NAME",
+      description = "With --bucket: the history to restore, if it holds several.")
+  private @Nullable String historyName;
 
   @Option(
       names = "--cluster",
@@ -54,14 +79,40 @@ public final class RestoreCommand implements Subcommand {
           ExitCode.USAGE,
           "give exactly one of --cluster and --config to restore a backup; piton discard PATH restores a workspace's files");
     }
+    if ((directory == null) == (bucketFile == null)) {
+      throw new CommandException(ExitCode.USAGE, "give exactly one of DIR and --bucket");
+    }
+    if (bucketFile == null && (targetSequence != null || historyName != null)) {
+      throw new CommandException(ExitCode.USAGE, "--to-sequence and --history need --bucket");
+    }
+    if (targetSequence != null && targetSequence < 1) {
+      throw new CommandException(ExitCode.USAGE, "--to-sequence must be at least 1");
+    }
     if (configFile != null) {
       StoreRestorer.markIncomplete(NodeConfigFile.read(configFile));
     }
-    BackupManifest manifest;
-    try (BackupDirectory backup = BackupDirectory.openForReading(directory);
-        ProgressReporter progress = invocation.startProgress()) {
+    Summary summary;
+    try (ProgressReporter progress = invocation.startProgress()) {
+      summary =
+          directory != null
+              ? restoreBackup(directory, progress)
+              : restoreBucket(BucketConfig.readFile(requireNonNull(bucketFile)), progress);
+    }
+    if (json.isEnabled()) {
+      invocation.getStdout().printJson(summary);
+    } else {
+      invocation
+          .getStdout()
+          .printLine(
+              "Restored sequence %d (%s)".formatted(summary.sequence(), summary.changeset()));
+    }
+  }
+
+  private Summary restoreBackup(Path backupDirectory, ProgressReporter progress)
+      throws IOException {
+    try (BackupDirectory backup = BackupDirectory.openForReading(backupDirectory)) {
       progress.updateStatus(() -> "Checking files");
-      manifest = backup.verifyDatabase();
+      BackupManifest manifest = backup.verifyDatabase();
       LocalCluster.StoreInitializer initializer =
           config -> {
             progress.updateStatus(() -> "Restoring " + config.name());
@@ -72,14 +123,50 @@ public final class RestoreCommand implements Subcommand {
       } else {
         initializer.initializeStore(NodeConfigFile.read(requireNonNull(configFile)));
       }
+      return new Summary(manifest.changeset(), manifest.sequence());
     }
-    if (json.isEnabled()) {
-      invocation.getStdout().printJson(new Summary(manifest.changeset(), manifest.sequence()));
-    } else {
-      invocation
-          .getStdout()
-          .printLine(
-              "Restored sequence %d (%s)".formatted(manifest.sequence(), manifest.changeset()));
+  }
+
+  private Summary restoreBucket(BucketConfig bucket, ProgressReporter progress) throws IOException {
+    progress.updateStatus(() -> "Reading the bucket");
+    BucketRestore restore =
+        new BucketRestore(new ConfiguredBucket(bucket).openBucket(), historyName, targetSequence);
+    Tip tip =
+        clusterDirectory != null
+            ? restoreCluster(restore, clusterDirectory)
+            : StoreRestorer.restoreStore(
+                target -> restore.writeCheckpoint(target).changeset(),
+                restore.getEpoch(),
+                NodeConfigFile.read(requireNonNull(configFile)),
+                false);
+    return new Summary(tip.changeset(), tip.sequence());
+  }
+
+  /** Reads the bucket once, since the stores must start from one state and it may still grow. */
+  private static Tip restoreCluster(BucketRestore restore, Path newDirectory) throws IOException {
+    if (LocalCluster.exists(newDirectory)) {
+      throw new ConfigException(newDirectory, "holds a cluster; a restore needs a new directory");
+    }
+    Path workDirectory =
+        Files.createTempDirectory(Files.createDirectories(newDirectory), "restoring");
+    try {
+      Path checkpoint = workDirectory.resolve("checkpoint");
+      Tip tip = restore.writeCheckpoint(checkpoint);
+      StoreRestorer.Source copy =
+          target -> {
+            Files.createDirectory(target);
+            for (Path file : FileOperations.listDirectory(checkpoint)) {
+              FileOperations.syncPath(Files.copy(file, target.resolve(file.getFileName())));
+            }
+            return tip.changeset();
+          };
+      LocalCluster.create(
+          newDirectory,
+          ClusterShape.DEFAULT,
+          config -> StoreRestorer.restoreStore(copy, restore.getEpoch(), config, true));
+      return tip;
+    } finally {
+      FileOperations.deleteRecursively(workDirectory);
     }
   }
 }

@@ -1,6 +1,7 @@
 package dev.piton.consensus.jraft;
 
 import com.alipay.sofa.jraft.core.State;
+import dev.piton.consensus.CommittedEntry;
 import dev.piton.consensus.ConsensusException;
 import dev.piton.consensus.ConsensusException.Reason;
 import dev.piton.consensus.CorruptLogException;
@@ -338,6 +339,15 @@ public final class Replica implements ReplicatedLog {
   @Override
   public void requestSnapshot() {
     isSnapshotRequested = true;
+  }
+
+  @Override
+  public Optional<List<CommittedEntry>> readAppliedEntries(
+      long afterIndex, long appliedIndex, int maxBytes) {
+    // Entries are applied from memory. Until the disk has one of this term, it may hold others.
+    return storage.getLastPosition().term() == storage.term.getTerm()
+        ? new RaftLogReader(storage.log).readEntries(afterIndex, appliedIndex, maxBytes)
+        : Optional.of(List.of());
   }
 
   private void startSnapshotIfDue() {

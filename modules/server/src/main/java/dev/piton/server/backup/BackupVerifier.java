@@ -7,6 +7,7 @@ import dev.piton.io.FileOperations;
 import dev.piton.model.PitonException;
 import dev.piton.store.storage.CheckpointFiles;
 import dev.piton.store.storage.CheckpointVersion;
+import dev.piton.store.storage.FirstProblem;
 import dev.piton.store.storage.IncrementVerifier;
 import dev.piton.store.storage.Storage;
 import dev.piton.store.storage.StorageVerifier;
@@ -24,10 +25,10 @@ import org.jspecify.annotations.Nullable;
  * Checks the database in a backup's files. Their SHA-256 values cannot show damage that the store's
  * own copy already had. Not thread-safe.
  */
-final class BackupVerifier implements StorageVerifier.Listener {
+final class BackupVerifier {
   private static final Duration FULL_CHECK_INTERVAL = Duration.ofDays(7);
 
-  private @Nullable String firstProblem;
+  private final FirstProblem problem = new FirstProblem();
 
   private BackupVerifier() {}
 
@@ -48,24 +49,24 @@ final class BackupVerifier implements StorageVerifier.Listener {
     try {
       linkCheckpoint(manifest, filesDirectory, workDirectory);
       if (isFull) {
-        StorageVerifier.verifyCheckpoint(workDirectory, verifier);
+        StorageVerifier.verifyCheckpoint(workDirectory, verifier.problem);
       } else {
         verifier.verifyFiles(listNewFiles(manifest, requireNonNull(previous)), filesDirectory);
       }
-      if (verifier.firstProblem == null) {
+      if (verifier.problem.getDescription() == null) {
         try (Storage storage = Storage.open(workDirectory, _ -> {})) {
           verifier.verifyTip(storage, manifest);
           if (previous != null) {
             verifier.verifyTip(storage, previous);
             if (!isFull) {
-              IncrementVerifier.verifyChangesets(storage, previous.sequence(), verifier);
+              IncrementVerifier.verifyChangesets(storage, previous.sequence(), verifier.problem);
             }
           }
         } catch (CorruptLogException | PitonException e) {
-          verifier.onProblem(String.valueOf(e.getMessage()));
+          verifier.problem.onProblem(String.valueOf(e.getMessage()));
         }
       }
-      return verifier.firstProblem;
+      return verifier.problem.getDescription();
     } finally {
       FileOperations.deleteRecursively(workDirectory);
     }
@@ -77,14 +78,14 @@ final class BackupVerifier implements StorageVerifier.Listener {
         CheckpointFiles.verifyFile(file.name(), filesDirectory.resolve(file.sha256()));
       }
     } catch (CorruptLogException e) {
-      onProblem(String.valueOf(e.getMessage()));
+      problem.onProblem(String.valueOf(e.getMessage()));
     }
   }
 
   private void verifyTip(Storage storage, BackupManifest expected) {
     if (expected.sequence() > storage.getMain().readTip().sequence()
         || !storage.getMain().readChangesetId(expected.sequence()).equals(expected.changeset())) {
-      onProblem(
+      problem.onProblem(
           "main lacks changeset=%s at sequence=%d"
               .formatted(expected.changeset(), expected.sequence()));
     }
@@ -135,14 +136,4 @@ final class BackupVerifier implements StorageVerifier.Listener {
       }
     }
   }
-
-  @Override
-  public void onProblem(String description) {
-    if (firstProblem == null) {
-      firstProblem = description;
-    }
-  }
-
-  @Override
-  public void onProgress(long checkCount) {}
 }

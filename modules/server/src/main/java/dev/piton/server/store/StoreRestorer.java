@@ -6,6 +6,7 @@ import dev.piton.config.DataDirectory;
 import dev.piton.config.NodeConfig;
 import dev.piton.config.Role;
 import dev.piton.io.FileOperations;
+import dev.piton.model.ChangesetId;
 import dev.piton.server.backup.BackupDirectory;
 import dev.piton.server.backup.BackupManifest;
 import dev.piton.store.Store;
@@ -18,6 +19,13 @@ import java.nio.file.StandardCopyOption;
 public final class StoreRestorer {
   /** Exists from the start of a restore until it succeeds, or finds that the cluster runs. */
   private static final String STAGING_NAME = "restoring";
+
+  /** The state to restore. */
+  @FunctionalInterface
+  public interface Source {
+    /** Writes a verified checkpoint into the new directory {@code target}, and returns its tip. */
+    ChangesetId writeCheckpoint(Path target) throws IOException;
+  }
 
   private StoreRestorer() {}
 
@@ -39,20 +47,32 @@ public final class StoreRestorer {
     }
   }
 
+  public static void restoreStore(
+      BackupDirectory backup, BackupManifest manifest, NodeConfig config, boolean isNewEpoch)
+      throws IOException {
+    restoreStore(
+        target -> {
+          backup.copyCheckpoint(manifest, target);
+          return manifest.changeset();
+        },
+        manifest.epoch(),
+        config,
+        isNewEpoch);
+  }
+
   /**
    * Assembles the state beside its destination and renames it, so a crash leaves all or nothing.
    *
    * @param isNewEpoch whether the caller has just created the epoch, so that no peer can run
    */
-  public static void restoreStore(
-      BackupDirectory backup, BackupManifest manifest, NodeConfig config, boolean isNewEpoch)
-      throws IOException {
+  public static Tip restoreStore(
+      Source source, String sourceEpoch, NodeConfig config, boolean isNewEpoch) throws IOException {
     if (config.role() != Role.STORE) {
       throw new ConfigException(
           config.dataDirectory(),
           "belongs to role=" + config.role().getWireName() + ", not to a store");
     }
-    if (config.epoch().equals(manifest.epoch())) {
+    if (config.epoch().equals(sourceEpoch)) {
       throw new ConfigException(
           config.dataDirectory(),
           "epoch="
@@ -72,10 +92,11 @@ public final class StoreRestorer {
       FileOperations.createDirectory(stagingDirectory);
       deleteEntries(stagingDirectory);
       try {
-        assembleState(backup, manifest, config, stagingDirectory);
+        Tip tip = assembleState(source, config, stagingDirectory);
         UsedEpochs.recordEpoch(config);
         Files.move(stagingDirectory, stateDirectory, StandardCopyOption.ATOMIC_MOVE);
         FileOperations.syncPath(config.dataDirectory());
+        return tip;
       } finally {
         if (Files.exists(stagingDirectory)) {
           deleteEntries(stagingDirectory);
@@ -90,22 +111,22 @@ public final class StoreRestorer {
     }
   }
 
-  private static void assembleState(
-      BackupDirectory backup, BackupManifest manifest, NodeConfig config, Path directory)
+  private static Tip assembleState(Source source, NodeConfig config, Path directory)
       throws IOException {
     Path checkpoint = directory.resolve("checkpoint");
-    backup.copyCheckpoint(manifest, checkpoint);
+    ChangesetId expected = source.writeCheckpoint(checkpoint);
     Tip tip =
         Store.restoreCheckpoint(
             checkpoint,
             StoreSettings.getDatabaseDirectory(directory),
             StoreSettings.createLogOptions(config, directory));
-    if (!tip.changeset().equals(manifest.changeset())) {
+    if (!tip.changeset().equals(expected)) {
       throw new IOException(
-          "the restored changeset=%s differs from the manifest's changeset=%s"
-              .formatted(tip.changeset(), manifest.changeset()));
+          "the restored changeset=%s differs from the backup's changeset=%s"
+              .formatted(tip.changeset(), expected));
     }
     FileOperations.deleteRecursively(checkpoint);
     FileOperations.syncPath(directory);
+    return tip;
   }
 }

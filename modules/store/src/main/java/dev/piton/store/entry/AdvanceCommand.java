@@ -13,6 +13,7 @@ import dev.piton.store.storage.DerivedTrees.StagedEdit;
 import dev.piton.store.storage.DraftIndex;
 import dev.piton.store.storage.StateSummary;
 import dev.piton.store.storage.Storage;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -95,6 +96,32 @@ public record AdvanceCommand(
     return draft.state() == DraftState.ABANDONED
         || (draft.landedAs() != null
             && storage.getObjects().readChangeset(draft.landedAs()).isOnBranch());
+  }
+
+  /**
+   * Returns the entry with only its first {@code maxCount} changesets, for a restore. A land that
+   * loses some gets another key, since a retry must not be told that it succeeded.
+   */
+  public AdvanceCommand limitChangesets(long maxCount) {
+    List<Land> keptLands = new ArrayList<>();
+    long remainingCount = maxCount;
+    for (Land land : lands) {
+      int count = (int) Math.min(remainingCount, land.changesets().size());
+      remainingCount -= count;
+      if (count == land.changesets().size()) {
+        keptLands.add(land);
+      } else if (count > 0) {
+        keptLands.add(
+            new Land(
+                Digest.compute(land.key().toBytes()),
+                land.fingerprint(),
+                land.changesets().subList(0, count),
+                land.objects(),
+                land.stagedEdits().stream().limit(count).toList()));
+      }
+    }
+    return new AdvanceCommand(
+        expectedTip, collectionCount, keptLands, indexesDrafts, usesChangeRules, hasSquash);
   }
 
   /** Returns the drafts that land as {@code changeset}, lowest first. */

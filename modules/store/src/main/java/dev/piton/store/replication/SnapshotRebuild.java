@@ -7,6 +7,7 @@ import dev.piton.store.storage.CheckpointFiles;
 import dev.piton.store.storage.CheckpointFiles.RecordSource;
 import dev.piton.store.storage.DatabaseMerge;
 import dev.piton.store.storage.DatabaseMerge.State;
+import dev.piton.store.storage.FirstProblem;
 import dev.piton.store.storage.ObjectExchange;
 import dev.piton.store.storage.ObjectExchange.ObjectSource;
 import dev.piton.store.storage.Storage;
@@ -97,12 +98,10 @@ public record SnapshotRebuild(
     Path merged = workDirectory.resolve("merged");
     DatabaseMerge.mergeDatabases(source, peers, localSources, merged);
     // As after a crash, the records of an entry may precede its applied index.
-    long problemCount =
-        StorageVerifier.verifyCheckpoint(
-                merged, false, StorageVerifier.Scope.FULL, new LoggingListener())
-            .problemCount();
-    if (problemCount > 0) {
-      throw new IOException("the merged database has problem_count=" + problemCount);
+    FirstProblem problem = new FirstProblem();
+    StorageVerifier.verifyCheckpoint(merged, false, StorageVerifier.Scope.FULL, problem);
+    if (problem.getDescription() != null) {
+      throw new IOException("the merged database is damaged: " + problem.getDescription());
     }
     Path files = workDirectory.resolve("files");
     try (Storage storage = Storage.open(merged, _ -> {})) {
@@ -136,20 +135,5 @@ public record SnapshotRebuild(
       }
     }
     return StorageVerifier.getCheckpointDirectory(replayed);
-  }
-
-  private static final class LoggingListener implements StorageVerifier.Listener {
-    private boolean hasLogged;
-
-    @Override
-    public void onProblem(String description) {
-      if (!hasLogged) {
-        hasLogged = true;
-        LOG.warn("the first problem of the merged database is: {}", description);
-      }
-    }
-
-    @Override
-    public void onProgress(long checkCount) {}
   }
 }

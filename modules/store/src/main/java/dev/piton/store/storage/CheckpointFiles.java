@@ -231,6 +231,13 @@ public final class CheckpointFiles {
     }
   }
 
+  /** Returns the packs and indexes that the checkpoint in {@code directory} records. */
+  public static List<SealedFile> listSealedFiles(Path directory) throws IOException {
+    try (Database database = Database.openReadOnly(directory, _ -> {})) {
+      return database.getSealed().getCatalog().listFiles();
+    }
+  }
+
   static RocksDB openReadOnly(
       Path directory, DatabaseOptions options, List<ColumnFamilyHandle> handles)
       throws RocksDBException {

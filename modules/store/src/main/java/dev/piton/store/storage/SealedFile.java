@@ -11,12 +11,12 @@ import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.function.IntConsumer;
 
-/** A pack or an index in the database's directory, as it was written. */
+/** An immutable file of a database, such as a pack, as it was written. */
 public record SealedFile(String name, long sizeBytes, Digest sha256) {
   private static final int BUFFER_BYTES = 256 << 10;
 
   /** Reads all of {@code file}, and reports the size of each read to {@code progressSink}. */
-  static SealedFile describeFile(Path file, IntConsumer progressSink) throws IOException {
+  public static SealedFile describeFile(Path file, IntConsumer progressSink) throws IOException {
     MessageDigest hasher = Digest.createHasher();
     byte[] buffer = new byte[BUFFER_BYTES];
     long sizeBytes = 0;
@@ -39,11 +39,11 @@ public record SealedFile(String name, long sizeBytes, Digest sha256) {
     }
   }
 
-  static SealedFile readFrom(Decoder input) {
+  public static SealedFile readFrom(Decoder input) {
     return new SealedFile(input.readString(), input.readVarint(), input.readDigest());
   }
 
-  void writeTo(Encoder output) {
+  public void writeTo(Encoder output) {
     output.writeString(name).writeVarint(sizeBytes).writeDigest(sha256);
   }
 }

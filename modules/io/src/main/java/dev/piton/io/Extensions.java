@@ -1,4 +1,4 @@
-package dev.piton.cli.dispatch;
+package dev.piton.io;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,14 +16,14 @@ import java.util.ServiceLoader;
  * Loads a directory of {@code lib} into a class loader of its own. Nodes and other commands never
  * open its jars, and an installation may omit it.
  */
-final class Extensions {
+public final class Extensions {
   private Extensions() {}
 
-  static Path getDirectory(String name) {
+  public static Path getDirectory(String name) {
     return Path.of(System.getProperty("piton.home", "target/piton"), "lib", name);
   }
 
-  static <T> Optional<T> loadService(String name, Class<T> type) {
+  public static <T> Optional<T> loadService(String name, Class<T> type) {
     List<URL> urls = new ArrayList<>();
     if (Files.isDirectory(getDirectory(name))) {
       try (DirectoryStream<Path> jars = Files.newDirectoryStream(getDirectory(name), "*.jar")) {

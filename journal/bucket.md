@@ -1,0 +1,27 @@
+# The bucket: an archived log, with checkpoints
+
+## The problem
+
+A restore lost every land since the last backup. The goal is at most 2 s, with no write that waits for object storage and no conditional write.
+
+## Decisions
+
+| Decision | Alternative, and why not |
+|---|---|
+| The leader uploads committed entries as opaque bytes, read back from its Raft log | A queue in memory, fed by the apply thread: it needs a bound and a spill, which the log already is. With opaque entries and whole checkpoints, a new entry type or column needs no change here |
+| Nothing is deleted, and every key states a fact about committed state | Pruning needs names that are never reused, and an entry that condemns files, or a deposed leader's late delete loses data. A checkpoint follows as many bytes of log as it has, so the bucket stays within about twice the log |
+| Keys count down | With ascending keys, a new leader lists up to 250,000 segments to find the end: 250 requests, or several times the 2 s |
+| A segment's key has the start of its gapless run | Otherwise a new leader cannot tell that its predecessor began after a gap and died before the checkpoint |
+| A new cluster's log starts at entry 1, so it needs no first checkpoint | The guarantee then holds from the first land |
+| The policy is an object of its own | A restore to an early sequence would have to read all the later log to find it, and could not pass a gap |
+| A restore refuses to choose among histories, unless one continues the others from their end | "The newest" is a trial restore as often as it is the real one |
+| The AWS SDK is in `lib/s3`, under its own class loader | On the class path, each lookup of a resource or a service opens its 30 jars, in every JVM |
+
+## Hazards found by reading
+
+- A store applies entries from memory, so its disk can still hold a deposed leader's entries at those indexes. The archiver reads nothing until the disk has an entry of the current term.
+- `LogReader` silently starts at the log's first entry. The archiver has a method of its own that reports a gap.
+- An only store with an old disk reuses indexes under the same history id. A replay across both branches would skip lands without an error, since their expected tips differ. A new leader therefore compares the bucket's last entry with its own, and begins a new run if they differ.
+- `store compact` asked for snapshots in quick succession, and each drops the log before the previous one. They are now 3 s apart.
+
+A test found one more: after a damaged file, the restore deleted its work directory while other downloads were still creating files in it.

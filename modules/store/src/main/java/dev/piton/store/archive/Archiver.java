@@ -1,0 +1,234 @@
+package dev.piton.store.archive;
+
+import dev.piton.api.Deadline;
+import dev.piton.api.HistoryId;
+import dev.piton.consensus.ReplicatedLog;
+import dev.piton.io.FileOperations;
+import dev.piton.store.replication.LogClient;
+import dev.piton.store.replication.StoreStateMachine;
+import dev.piton.store.storage.CheckpointFiles;
+import dev.piton.store.storage.DatabaseMerge;
+import dev.piton.store.storage.SealedFile;
+import dev.piton.store.storage.Storage;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the bucket current while this store leads: one thread uploads the log, and another the
+ * checkpoints. No write waits for either. Every store also checks its access to the bucket.
+ * Thread-safe.
+ */
+public final class Archiver implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Archiver.class);
+
+  /** With the time of two requests, it bounds what a disaster loses. */
+  private static final Duration UPLOAD_INTERVAL = Duration.ofMillis(400);
+
+  private static final Duration PROBE_INTERVAL = Duration.ofMinutes(5);
+  private static final Duration RETRY_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration WARNING_INTERVAL = Duration.ofMinutes(1);
+  private static final int CONCURRENT_FILE_COUNT = 4;
+
+  private final BucketOptions options;
+  private final String nodeId;
+  private final Storage storage;
+  private final StoreStateMachine machine;
+  private final ReplicatedLog log;
+  private final LogClient logClient;
+  private final Path workDirectory;
+  private final List<Thread> threads;
+
+  /** Present while this store leads. */
+  private volatile @Nullable LogUploader uploader;
+
+  /** When a restore last reached all that was applied, or this store did not lead. */
+  private volatile long currentNanos = System.nanoTime();
+
+  private volatile long restorableIndex;
+  private volatile boolean isReachable = true;
+  private volatile boolean isClosed;
+  private Deadline nextProbe = Deadline.after(Duration.ZERO);
+  private @Nullable LogUploader countedUploader;
+  private OptionalLong term = OptionalLong.empty();
+
+  /** {@code workDirectory} is on the database's file system. */
+  public Archiver(
+      BucketOptions options,
+      String nodeId,
+      Storage storage,
+      StoreStateMachine machine,
+      ReplicatedLog log,
+      LogClient logClient,
+      Path workDirectory) {
+    this.options = options;
+    this.nodeId = nodeId;
+    this.storage = storage;
+    this.machine = machine;
+    this.log = log;
+    this.logClient = logClient;
+    this.workDirectory = workDirectory;
+    threads =
+        List.of(
+            createLoop("piton-archiver", UPLOAD_INTERVAL, this::uploadEntries),
+            createLoop("piton-checkpointer", RETRY_INTERVAL, this::maintainBucket));
+    threads.forEach(Thread::start);
+  }
+
+  /** Returns an upper bound of the time whose writes a restore would lack; zero on a follower. */
+  public Duration getLag() {
+    return logClient.isLeader()
+        ? Duration.ofNanos(System.nanoTime() - currentNanos)
+        : Duration.ZERO;
+  }
+
+  /** Returns the last log index that this store, as a leader, knew a restore to reach. */
+  public long getRestorableIndex() {
+    return restorableIndex;
+  }
+
+  /** Returns false if the last check of the access failed. */
+  public boolean isReachable() {
+    return isReachable;
+  }
+
+  @FunctionalInterface
+  private interface Step {
+    void runStep() throws IOException;
+  }
+
+  private Thread createLoop(String name, Duration retryInterval, Step step) {
+    return Thread.ofPlatform().name(name).daemon().unstarted(() -> runLoop(retryInterval, step));
+  }
+
+  private void runLoop(Duration retryInterval, Step step) {
+    Deadline nextWarning = Deadline.after(Duration.ZERO);
+    while (!isClosed) {
+      Deadline next = Deadline.after(UPLOAD_INTERVAL);
+      try {
+        step.runStep();
+      } catch (IOException | RuntimeException e) {
+        next = Deadline.after(retryInterval);
+        if (!isClosed && nextWarning.isExpired()) {
+          LOGGER.error(
+              "the backup to the bucket fails: {}",
+              e instanceof IOException ? e.getMessage() : e.toString());
+          nextWarning = Deadline.after(WARNING_INTERVAL);
+        }
+      }
+      LockSupport.parkNanos(next.getRemainingNanos());
+    }
+  }
+
+  private void uploadEntries() throws IOException {
+    long startNanos = System.nanoTime();
+    OptionalLong currentTerm = logClient.getLeaderTerm();
+    if (!currentTerm.equals(term)) {
+      uploader = null;
+      term = currentTerm;
+    }
+    HistoryId historyId = machine.getHistoryId();
+    if (currentTerm.isEmpty() || historyId.isNone()) {
+      currentNanos = startNanos;
+      return;
+    }
+    LogUploader current = uploader;
+    if (current == null) {
+      current =
+          new LogUploader(
+              ArchivedHistory.of(options.opener().openBucket(), options.epoch(), historyId),
+              log,
+              storage);
+      uploader = current;
+    }
+    long appliedIndex = machine.getAppliedIndex();
+    if (current.uploadEntries(appliedIndex) && current.isRestorable()) {
+      restorableIndex = appliedIndex;
+      currentNanos = startNanos;
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private void maintainBucket() throws IOException {
+    if (nextProbe.isExpired()) {
+      try {
+        options.opener().openBucket().checkAccess(options.epoch() + "-" + nodeId);
+      } catch (IOException e) {
+        isReachable = false;
+        throw e;
+      }
+      isReachable = true;
+      nextProbe = Deadline.after(PROBE_INTERVAL);
+      FileOperations.deleteRecursively(workDirectory); // Left by a crash.
+    }
+    LogUploader current = uploader;
+    if (current != null && current.isCheckpointDue()) {
+      current.recordCheckpoint(uploadCheckpoint(current.getHistory()));
+    } else if (current != null && current != countedUploader) {
+      current.countEarlierSegments();
+      countedUploader = current;
+    }
+  }
+
+  private ArchivedHistory.Checkpoint uploadCheckpoint(ArchivedHistory history) throws IOException {
+    history.writeName(); // While the bucket is down, this fails before the database is flushed.
+    FileOperations.deleteRecursively(workDirectory);
+    try {
+      machine.saveCheckpoint(workDirectory);
+      DatabaseMerge.State state = DatabaseMerge.readState(workDirectory);
+      Map<String, SealedFile> sealedFiles =
+          CheckpointFiles.listSealedFiles(workDirectory).stream()
+              .collect(Collectors.toMap(SealedFile::name, file -> file));
+      BucketFiles files = new BucketFiles(history.bucket());
+      var checkpoint =
+          new ArchivedHistory.Checkpoint(
+              state.appliedIndex(),
+              state.tip().sequence(),
+              storage.getMain().findRestoredIndex().orElse(0),
+              Transfers.streamResults(
+                      FileOperations.listDirectory(workDirectory),
+                      CONCURRENT_FILE_COUNT,
+                      path -> {
+                        SealedFile known = sealedFiles.get(path.getFileName().toString());
+                        SealedFile file =
+                            known != null ? known : SealedFile.describeFile(path, _ -> {});
+                        if (!files.hasFile(file)) {
+                          files.uploadFile(file, workDirectory);
+                        }
+                        return file;
+                      })
+                  .toList());
+      history.writeCheckpoint(checkpoint);
+      LOGGER.info("uploaded a checkpoint of sequence={} to the bucket", checkpoint.sequence());
+      return checkpoint;
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    } finally {
+      FileOperations.deleteRecursively(workDirectory);
+    }
+  }
+
+  /**
+   * Gives the log's last entries a moment to reach the bucket, and does not wait for a checkpoint.
+   */
+  @Override
+  public void close() {
+    long closeNanos = System.nanoTime();
+    Deadline deadline = Deadline.after(UPLOAD_INTERVAL.multipliedBy(3));
+    while (uploader != null && currentNanos - closeNanos < 0 && !deadline.isExpired()) {
+      LockSupport.unpark(threads.getFirst());
+      LockSupport.parkNanos(LogClient.RETRY_INTERVAL.toNanos());
+    }
+    isClosed = true;
+    threads.forEach(Thread::interrupt);
+  }
+}

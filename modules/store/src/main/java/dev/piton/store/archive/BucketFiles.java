@@ -1,0 +1,44 @@
+package dev.piton.store.archive;
+
+import dev.piton.bucket.Bucket;
+import dev.piton.model.CorruptDataException;
+import dev.piton.model.Digest;
+import dev.piton.store.storage.CheckpointFiles;
+import dev.piton.store.storage.SealedFile;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.security.DigestInputStream;
+import java.security.MessageDigest;
+
+/** The files of checkpoints, under their SHA-256. Histories and stores share them. */
+public record BucketFiles(Bucket bucket) {
+  public static String getKey(SealedFile file) {
+    return "files/" + file.sha256();
+  }
+
+  public boolean hasFile(SealedFile file) throws IOException {
+    return bucket.findSize(getKey(file)).orElse(-1) == file.sizeBytes();
+  }
+
+  /** Damage must not reach the bucket, where it would replace an intact copy. */
+  public void uploadFile(SealedFile file, Path directory) throws IOException {
+    CheckpointFiles.verifyFile(file.name(), directory.resolve(file.name()));
+    bucket.writeFile(getKey(file), directory.resolve(file.name()));
+  }
+
+  /** Throws {@link CorruptDataException} if the bucket lacks the file or has other bytes. */
+  public void downloadFile(SealedFile file, OutputStream output) throws IOException {
+    MessageDigest hasher = Digest.createHasher();
+    try (InputStream input = new DigestInputStream(bucket.openObject(getKey(file)), hasher)) {
+      input.transferTo(output);
+    } catch (NoSuchFileException e) {
+      throw new CorruptDataException("the bucket lacks key=" + getKey(file), e);
+    }
+    if (!Digest.fromBytes(hasher.digest(), 0).equals(file.sha256())) {
+      throw new CorruptDataException("the bucket has other bytes under key=" + getKey(file));
+    }
+  }
+}

@@ -1,0 +1,18 @@
+package dev.piton.store.archive;
+
+import dev.piton.bucket.Bucket;
+import java.io.IOException;
+
+/**
+ * A store's bucket.
+ *
+ * @param opener may take seconds or fail, so no request and no start waits for it
+ * @param epoch the configured one, which with the history's id names its keys
+ */
+public record BucketOptions(Opener opener, String epoch) {
+  /** Returns the same bucket on each successful call. */
+  @FunctionalInterface
+  public interface Opener {
+    Bucket openBucket() throws IOException;
+  }
+}

@@ -1,0 +1,180 @@
+package dev.piton.store;
+
+import static dev.piton.testing.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.piton.api.FileEdit;
+import dev.piton.api.Policy;
+import dev.piton.api.Tip;
+import dev.piton.model.ChangesetId;
+import dev.piton.store.archive.Archiver;
+import dev.piton.store.archive.BucketOptions;
+import dev.piton.store.archive.BucketRestore;
+import dev.piton.store.entry.UpdatePolicyCommand;
+import dev.piton.store.storage.Storage;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(300)
+class ArchiveTest {
+  @TempDir private Path directory;
+  private FaultyBucket bucket;
+  private FakeCluster cluster;
+  private int restoreCount;
+
+  @BeforeEach
+  void startCluster() throws IOException {
+    bucket = new FaultyBucket(directory.resolve("bucket"));
+    cluster = new FakeCluster(directory, 3, 0, new BucketOptions(() -> bucket, "epoch"));
+  }
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  private void landFiles(int count) {
+    for (int index = 0; index < count; index++) {
+      Lands.landOnTip(
+          cluster.getLeader(), FileEdit.writeText("f" + index % 3, UUID.randomUUID().toString()));
+    }
+  }
+
+  private void waitUntilArchived() {
+    Archiver archiver = cluster.getLeader().findArchiver().orElseThrow();
+    long appliedIndex = cluster.getCommittedEntries().size();
+    waitUntil(() -> archiver.getRestorableIndex() >= appliedIndex);
+  }
+
+  private Path allocateTarget() throws IOException {
+    return Files.createDirectory(directory.resolve("restore-" + restoreCount++)).resolve("current");
+  }
+
+  private Tip restore(@Nullable Long sequence) throws IOException {
+    return new BucketRestore(bucket, null, sequence).writeCheckpoint(allocateTarget());
+  }
+
+  private List<Path> listObjects(String pathPart) throws IOException {
+    return bucket.listKeys("").stream()
+        .filter(key -> key.contains(pathPart))
+        .map(directory.resolve("bucket")::resolve)
+        .toList();
+  }
+
+  @Test
+  void restoresEverySequenceDespiteFailedWritesAndChangesOfLeader() throws IOException {
+    bucket.failurePercent = 15;
+    Random random = new Random(2);
+    for (int round = 0; round < 4; round++) {
+      landFiles(2);
+      Store leader = cluster.getLeader();
+      ChangesetId lower =
+          leader.createDraft(
+              Lands.ADMIN,
+              Lands.createChange(
+                  leader.readMain().changeset(), FileEdit.writeText("a", "" + round)));
+      Lands.landDraft(
+          leader,
+          leader.createDraft(
+              Lands.ADMIN, Lands.createChange(lower, FileEdit.writeText("b", "" + round))));
+      if (random.nextBoolean()) {
+        waitUntilArchived();
+      }
+      cluster.changeLeader((round + 1) % 3, 0);
+    }
+    waitUntilArchived();
+
+    assertThat(restore(null)).isEqualTo(cluster.getLeader().readMain());
+    for (long sequence = 1; sequence <= 16; sequence++) {
+      assertThat(restore(sequence).changeset())
+          .isEqualTo(cluster.getLeader().resolveSequence(sequence));
+    }
+    assertThatThrownBy(() -> restore(17L)).hasMessageEndingWith("--to-sequence 16");
+  }
+
+  @Test
+  void outageLongerThanTheLogEndsWithACheckpointAndAnExplicitGap() throws IOException {
+    landFiles(3);
+    waitUntilArchived();
+    bucket.isDown = true;
+    landFiles(3);
+    cluster.droppedEntryCount = cluster.getCommittedEntries().size();
+    bucket.isDown = false;
+    waitUntilArchived();
+    landFiles(2);
+    waitUntilArchived();
+
+    assertThat(restore(null)).isEqualTo(cluster.getLeader().readMain());
+    assertThat(restore(2L).sequence()).isEqualTo(2);
+    assertThatThrownBy(() -> restore(5L)).hasMessageContaining("lacks the log entries");
+
+    Path file = listObjects("files/").getFirst();
+    Files.write(file, new byte[(int) Files.size(file)]);
+    assertThatThrownBy(() -> restore(null))
+        .hasMessageContaining("other bytes")
+        .hasMessageEndingWith("--to-sequence 3");
+  }
+
+  @Test
+  void refusesToSkipADamagedOrMissingSegment() throws IOException {
+    for (int round = 0; round < 3; round++) {
+      landFiles(1);
+      waitUntilArchived();
+    }
+    Path segment = listObjects("/log/").get(1);
+    byte[] bytes = Files.readAllBytes(segment);
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(segment, bytes);
+    assertThatThrownBy(() -> restore(null)).hasMessageContaining("fails its checksum");
+
+    Files.delete(segment);
+    assertThatThrownBy(() -> restore(null)).hasMessageEndingWith("--to-sequence 1");
+    assertThat(restore(1L).sequence()).isEqualTo(1);
+  }
+
+  @Test
+  void restoreToAnEarlierSequenceKeepsTheNewestPolicy() throws IOException {
+    landFiles(2);
+    Policy policy = new Policy(1, Policy.EMPTY.revocations(), List.of(), Policy.EMPTY.redactions());
+    cluster.proposeEntry(new UpdatePolicyCommand(0, Policy.CODEC.encode(policy)).encode()).join();
+    waitUntilArchived();
+
+    Path target = allocateTarget();
+    new BucketRestore(bucket, null, 1L).writeCheckpoint(target);
+
+    try (Storage storage = Storage.open(target.getParent(), _ -> {})) {
+      assertThat(storage.getMain().readTip().sequence()).isEqualTo(1);
+      assertThat(storage.getPolicies().readPolicy()).isEqualTo(policy);
+    }
+  }
+
+  /** An only store cannot detect that its whole disk is an old one. */
+  @Test
+  void clusterThatReusesLogIndexesDoesNotExtendTheEarlierEntries() throws IOException {
+    landFiles(1);
+    List<byte[]> commonEntries = cluster.getCommittedEntries();
+    landFiles(2);
+    waitUntilArchived();
+    cluster.close();
+    bucket.isDown = true;
+    cluster =
+        new FakeCluster(directory.resolve("old"), 1, 0, new BucketOptions(() -> bucket, "epoch"));
+    commonEntries.forEach(entry -> cluster.proposeEntry(entry).join());
+    landFiles(4);
+    bucket.isDown = false;
+    waitUntilArchived();
+
+    assertThat(restore(null)).isEqualTo(cluster.getLeader().readMain());
+  }
+}
