@@ -185,14 +185,27 @@ static bool is_in_workspace(const char *working_directory) {
   return false;
 }
 
+/* Returns whether HEAD is a revision in argument, such as --rev=HEAD~2, main..HEAD or main.. */
+static bool names_head(const char *argument) {
+  size_t length = strlen(argument);
+  if (length > 2 && (strcmp(argument + length - 2, "..") == 0 || (strncmp(argument, "..", 2) == 0 && argument[2] != '/'))) return true;
+  for (const char *name = argument; (name = strstr(name, "HEAD")) != NULL; name++) {
+    const char *end = name + strlen("HEAD");
+    if ((name == argument || strchr("=.", name[-1]) != NULL) && (strchr("~^:", *end) != NULL || strncmp(end, "..", 2) == 0)) return true;
+  }
+  return false;
+}
+
 /* Returns whether the command would read the workspace around it, which a host cannot. */
 static bool reads_workspace(char **arguments, const char *working_directory) {
   bool searches_edits = strcmp(arguments[0], "grep") == 0;
+  bool has_head = false;
   for (char **argument = arguments + 1; *argument != NULL && strcmp(*argument, "--") != 0; argument++) {
+    has_head |= names_head(*argument);
     if (strcmp(*argument, "-e") == 0 && argument[1] != NULL) argument++;
     else if (strcmp(*argument, "--rev") == 0 || strncmp(*argument, "--rev=", strlen("--rev=")) == 0) searches_edits = false;
   }
-  return searches_edits && is_in_workspace(working_directory);
+  return (searches_edits || has_head) && is_in_workspace(working_directory);
 }
 
 static bool is_hosted(char **arguments) {

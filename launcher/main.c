@@ -67,10 +67,15 @@ static bool needs_own_jvm(char **arguments) {
   return arguments[0] == NULL || (setting != NULL && (strcasecmp(setting, "off") == 0 || strcmp(setting, "0") == 0));
 }
 
+/* The value of -F - in any spelling, such as -aF- or --file=-. */
+static bool names_standard_input(const char *argument) {
+  return argument[0] == '-' && argument[strlen(argument) - 1] == '-' && strcmp(argument, "--") != 0;
+}
+
 static bool can_use_daemon(char **arguments) {
   if (!is_listed(arguments[0], DAEMON_COMMANDS, LENGTH(DAEMON_COMMANDS))) return false;
   for (char **argument = arguments; *argument != NULL; argument++) {
-    if (names_process_path(*argument)) return false;
+    if (names_process_path(*argument) || names_standard_input(*argument)) return false;
   }
   const char *ca_file = getenv("PITON_CA_FILE");
   return ca_file == NULL || !names_process_path(ca_file);

@@ -172,6 +172,10 @@ paths:
             type: string
             enum: [json, patch]
             default: json
+        - name: context
+          in: query
+          description: The unchanged lines around each edit of a patch; by default 3.
+          schema: {type: integer, minimum: 0}
         - name: renames
           in: query
           description: Shows a deleted file and a similar added file as a rename.

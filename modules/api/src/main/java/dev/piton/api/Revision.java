@@ -1,5 +1,9 @@
 package dev.piton.api;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Digest;
 import dev.piton.model.ErrorCode;
@@ -7,6 +11,8 @@ import dev.piton.model.GitCommitId;
 import dev.piton.model.PitonException;
 import dev.piton.model.git.GitId;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A name for a changeset: main, an id, a sequence number, a Git commit, a tag or a branch. */
@@ -104,10 +110,76 @@ public sealed interface Revision {
     }
   }
 
+  /** The start of a changeset id, with a letter in it: digits alone are a sequence number. */
+  record IdPrefix(String digits) implements Revision {
+    private static final Pattern SYNTAX = Pattern.compile("(?=.*[a-f])[0-9a-f]{4,63}");
+
+    public IdPrefix {
+      if (!SYNTAX.matcher(digits).matches()) {
+        throw PitonException.invalidRequest(
+            "rev=" + PitonException.quoteValue(digits) + " is not the start of an id");
+      }
+    }
+
+    @Override
+    public String toString() {
+      return digits;
+    }
+  }
+
+  /** Git's {@code REV~N}. {@code base} is no ancestor itself. */
+  record Ancestor(Revision base, long distance) implements Revision {
+    private static final Pattern STEP = Pattern.compile("~([0-9]{1,15})?|\\^([01])?");
+    private static final int MAX_STEP_COUNT = 100;
+
+    private static Revision parse(String text, int suffixIndex) {
+      long distance = 0;
+      Matcher step = STEP.matcher(text);
+      for (int index = suffixIndex, count = 0; index < text.length(); index = step.end(), count++) {
+        if (count == MAX_STEP_COUNT || !step.region(index, text.length()).lookingAt()) {
+          throw PitonException.invalidRequest(
+              "rev="
+                  + PitonException.quoteValue(text)
+                  + " has an unsupported suffix; a changeset has one parent, so use ~N or ^");
+        }
+        distance +=
+            Long.parseLong(
+                requireNonNullElse(step.group(1), requireNonNullElse(step.group(2), "1")));
+      }
+      return new Ancestor(Revision.parse(text.substring(0, suffixIndex)), distance);
+    }
+
+    private ChangesetId resolveAncestor(Repository repository) {
+      ChangesetId id = base.resolveId(repository);
+      for (long remaining = distance; remaining > 0; remaining--) {
+        RequestContext.getCurrent().checkDeadline();
+        Changeset changeset = repository.readChangeset(id);
+        if (changeset.isOnMain()) {
+          if (remaining > changeset.getLandedSequence()) {
+            throw PitonException.notFound("rev=" + this + " precedes the first changeset");
+          }
+          return repository.resolveSequence(changeset.getLandedSequence() - remaining);
+        }
+        id = requireNonNull(changeset.parent());
+      }
+      return id;
+    }
+
+    @Override
+    public String toString() {
+      return base + "~" + distance;
+    }
+  }
+
   /** Throws INVALID_REQUEST for any other text. */
   static Revision parse(String text) {
     if (text.equals("main")) {
       return main();
+    }
+    // No name of a tag or a branch has either character.
+    int suffixIndex = text.replace('^', '~').indexOf('~');
+    if (suffixIndex > 0) {
+      return Ancestor.parse(text, suffixIndex);
     }
     if (text.startsWith(Tag.PREFIX)) {
       return new Tag(RefName.ofTag(text.substring(Tag.PREFIX.length())).name());
@@ -132,10 +204,13 @@ public sealed interface Revision {
         && text.chars().allMatch(digit -> digit >= '0' && digit <= '9')) {
       return new Sequence(Long.parseLong(text));
     }
+    if (IdPrefix.SYNTAX.matcher(text).matches()) {
+      return new IdPrefix(text);
+    }
     throw PitonException.invalidRequest(
         "rev="
             + PitonException.quoteValue(text)
-            + " is not main, a changeset id, a sequence number, git:COMMIT, tag:NAME or branch:NAME");
+            + " is not main, a changeset id or its start, a sequence number, git:COMMIT, tag:NAME or branch:NAME");
   }
 
   /** As {@link #resolveId(Repository)}, letting a cache prefetch during a read of main. */
@@ -150,6 +225,8 @@ public sealed interface Revision {
     return switch (this) {
       case Main _ -> repository.readMain().changeset();
       case Id id -> id.id();
+      case IdPrefix prefix -> IdPrefixes.resolvePrefix(repository, prefix);
+      case Ancestor ancestor -> ancestor.resolveAncestor(repository);
       case Sequence sequence -> repository.resolveSequence(sequence.sequence());
       case GitCommit commit -> commit.resolveCommit(repository);
       case Tag tag -> RefService.readRef(repository, RefName.ofTag(tag.name())).changeset();
@@ -167,12 +244,26 @@ public sealed interface Revision {
 
   /** Returns whether a land can change the result of {@link #resolveId}. */
   default boolean isMoving() {
-    return this instanceof Main || (this instanceof Branch branch && branch.pinnedTip() == null);
+    return this instanceof Main
+        || (this instanceof Ancestor ancestor && ancestor.base().isMoving())
+        || (this instanceof Branch branch && branch.pinnedTip() == null);
   }
 
   /** Returns a revision that resolves to {@code id}, and names the same branch. */
   default Revision pinTo(ChangesetId id) {
     return this instanceof Branch branch ? new Branch(branch.name(), id) : new Id(id);
+  }
+
+  /**
+   * Returns this with {@code id} for each use of {@code resolved}, so that a request reads a tip
+   * once.
+   */
+  default Revision substituteId(Revision resolved, ChangesetId id) {
+    return equals(resolved)
+        ? new Id(id)
+        : this instanceof Ancestor ancestor
+            ? new Ancestor(ancestor.base().substituteId(resolved, id), ancestor.distance())
+            : this;
   }
 
   /** Resolves this once, for a request that may be repeated. */

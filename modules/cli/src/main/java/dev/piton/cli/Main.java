@@ -44,7 +44,8 @@ public final class Main {
     // The JVM's exit would wait 300 ms for a client's selector thread, which is in a native call.
     try (ClientPool clients = new ClientPool()) {
       exitCode.complete(
-          new CommandRunner().runCommand(List.of(arguments), createInvocation(clients)));
+          new CommandRunner()
+              .runCommand(List.of(arguments), createInvocation(clients).withStdin(System.in)));
     } catch (Error e) {
       commandThread.getUncaughtExceptionHandler().uncaughtException(commandThread, e);
       exitCode.complete(1);

@@ -18,6 +18,7 @@ import dev.piton.api.query.ListPage;
 import dev.piton.api.query.LogOptions;
 import dev.piton.api.query.LogPage;
 import dev.piton.api.query.PageRequest;
+import dev.piton.api.query.PatchOptions;
 import dev.piton.api.query.Queries;
 import dev.piton.api.query.Resolution;
 import dev.piton.api.query.Rewrites;
@@ -154,13 +155,18 @@ public final class PitonClient extends HttpRepository implements Queries, Rewrit
       Revision from,
       Revision to,
       List<RepositoryPath> paths,
-      boolean findsRenames,
+      PatchOptions options,
       OutputStream output)
       throws IOException {
     Call call =
         createExpensiveGet(
             createDiffTarget(from, to, paths)
-                .addFlag("renames", findsRenames)
+                .addFlag("renames", options.findsRenames())
+                .addParameter(
+                    "context",
+                    options.contextLineCount() == PatchOptions.DEFAULT_CONTEXT_LINE_COUNT
+                        ? null
+                        : options.contextLineCount())
                 .addParameter("format", "patch"));
     new PatchDownload(output).copyPatch(() -> openStream(call));
   }

@@ -15,6 +15,7 @@ import dev.piton.api.query.ListPage;
 import dev.piton.api.query.LogOptions;
 import dev.piton.api.query.LogPage;
 import dev.piton.api.query.PageRequest;
+import dev.piton.api.query.PatchOptions;
 import dev.piton.api.query.Queries;
 import dev.piton.api.query.Searches;
 import dev.piton.api.query.ShowPage;
@@ -109,10 +110,10 @@ public final class RepositoryQueries implements Queries {
       Revision from,
       Revision to,
       List<RepositoryPath> paths,
-      boolean findsRenames,
+      PatchOptions options,
       OutputStream output)
       throws IOException {
-    trees.writePatch(from, to, selectPaths(paths), findsRenames, output);
+    trees.writePatch(from, to, selectPaths(paths), options, output);
   }
 
   @Override

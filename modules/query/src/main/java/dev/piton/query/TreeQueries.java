@@ -9,6 +9,7 @@ import dev.piton.api.Revision;
 import dev.piton.api.query.DiffPage;
 import dev.piton.api.query.ListPage;
 import dev.piton.api.query.PageRequest;
+import dev.piton.api.query.PatchOptions;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeDiff.Difference;
@@ -103,7 +104,7 @@ final class TreeQueries {
       Revision from,
       Revision to,
       List<RepositoryPath> paths,
-      boolean findsRenames,
+      PatchOptions options,
       OutputStream output)
       throws IOException {
     Snapshot newSnapshot = resolveSnapshot(to, null, paths);
@@ -113,7 +114,8 @@ final class TreeQueries {
         repository,
         TreeScanner.compareRevisions(
             repository, oldSnapshot, newSnapshot, paths, RepositoryPath.ROOT),
-        findRenames(oldSnapshot, newSnapshot, paths, findsRenames),
+        findRenames(oldSnapshot, newSnapshot, paths, options.findsRenames()),
+        options.contextLineCount(),
         output);
   }
 
@@ -149,7 +151,9 @@ final class TreeQueries {
 
   /** A request resolves main once. */
   private Snapshot resolveOldSide(Revision from, Revision to, Snapshot newSnapshot) {
-    return from.equals(to) ? newSnapshot : Snapshot.resolveRevision(repository, from);
+    return from.equals(to)
+        ? newSnapshot
+        : Snapshot.resolveRevision(repository, from.substituteId(to, newSnapshot.changeset()));
   }
 
   private static DiffPage.File toDiffFile(FilePair difference) {

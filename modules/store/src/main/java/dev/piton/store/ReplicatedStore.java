@@ -11,6 +11,7 @@ import dev.piton.api.GitIndex;
 import dev.piton.api.HistoryEntry;
 import dev.piton.api.HistoryId;
 import dev.piton.api.HistoryQuery;
+import dev.piton.api.IdPrefixes;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.api.MainRequest;
@@ -127,6 +128,14 @@ final class ReplicatedStore implements Store {
     draftRepair = new StaleDraftRepair(storage, logClient);
     services = new StoreServices(logClient, router);
     KeyLookupHandlers.addHandlers(services.getRegistry(), storage, logClient);
+    services
+        .getRegistry()
+        .addHandler(
+            IdPrefixes.FIND_CHANGESETS,
+            (_, prefix) -> {
+              logClient.awaitReadIndex();
+              return storage.getObjects().findChangesetIds(prefix.digits());
+            });
     new PolicyWriter(storage, logClient).addHandlers(services.getRegistry());
     PolicyService.addFollowerHandlers(services.getRegistry(), machine.getPolicies());
     RefReads.addHandlers(services.getRegistry(), storage.getRefs(), logClient);

@@ -56,9 +56,24 @@ public interface Queries extends Searches {
       Revision from,
       Revision to,
       List<RepositoryPath> paths,
-      boolean findsRenames,
+      PatchOptions options,
       OutputStream output)
       throws IOException;
+
+  default void writePatch(
+      Revision from,
+      Revision to,
+      List<RepositoryPath> paths,
+      boolean findsRenames,
+      OutputStream output)
+      throws IOException {
+    writePatch(
+        from,
+        to,
+        paths,
+        new PatchOptions(findsRenames, PatchOptions.DEFAULT_CONTEXT_LINE_COUNT),
+        output);
+  }
 
   default void writePatch(
       Revision from, Revision to, List<RepositoryPath> paths, OutputStream output)

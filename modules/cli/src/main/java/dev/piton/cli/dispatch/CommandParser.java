@@ -52,6 +52,7 @@ final class CommandParser {
 
   private final CommandLine commandLine = new CommandLine(new RootCommand());
   private Path workingDirectory = Path.of("/");
+  private Function<String, Revision> revisionParser = Revision::parse;
 
   private CommandParser(Collection<String> commandNames) {
     for (String name : commandNames) {
@@ -61,7 +62,7 @@ final class CommandParser {
     // These settings reach only the subcommands that are already added.
     commandLine
         .registerConverter(Path.class, this::resolvePath)
-        .registerConverter(Revision.class, text -> convertValue(text, Revision::parse))
+        .registerConverter(Revision.class, text -> convertValue(text, revisionParser))
         .registerConverter(ChangesetId.class, text -> convertValue(text, ChangesetId::parse))
         .registerConverter(
             RepositoryPath.class, text -> convertValue(text, PathArguments::parsePath))
@@ -83,9 +84,16 @@ final class CommandParser {
   }
 
   /** Returns the innermost command that {@code arguments} name, with its options assigned. */
-  CommandLine parseArguments(List<String> arguments, Path workingDirectory) {
+  CommandLine parseArguments(
+      List<String> arguments, Path workingDirectory, Function<String, Revision> revisionParser) {
     this.workingDirectory = workingDirectory;
-    ParseResult result = commandLine.parseArgs(expandCounts(arguments));
+    this.revisionParser = revisionParser;
+    ParseResult result;
+    try {
+      result = commandLine.parseArgs(expandCounts(arguments));
+    } finally {
+      this.revisionParser = Revision::parse; // An idle parser must not keep an invocation.
+    }
     while (result.hasSubcommand()
         && !result.isUsageHelpRequested()
         && !result.isVersionHelpRequested()) {
@@ -101,8 +109,9 @@ final class CommandParser {
   }
 
   /**
-   * Replaces Git's {@code -5} by {@code --limit=5}. picocli would take it for a parameter, and a
-   * command without that option would report an empty result for the path "-5".
+   * Replaces Git's {@code -5} by {@code --limit=5}, or in grep by {@code --context=5}. picocli
+   * would take it for a parameter, and a command without that option would report an empty result
+   * for the path "-5".
    */
   private String[] expandCounts(List<String> arguments) {
     String[] expanded = arguments.toArray(String[]::new);
@@ -117,6 +126,10 @@ final class CommandParser {
       if (option != null) {
         index += option.arity().min();
       } else if (COUNT_OPTION.matcher(expanded[index]).matches()) {
+        if (options.containsKey("--context")) {
+          expanded[index] = "--context=" + expanded[index].substring(1);
+          continue;
+        }
         if (!options.containsKey("--limit")) {
           throw new ParameterException(
               command, "Unknown option: '" + expanded[index] + "'. Put -- before such a parameter");

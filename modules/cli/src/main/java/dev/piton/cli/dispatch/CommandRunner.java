@@ -96,7 +96,9 @@ public final class CommandRunner {
   private static void runParser(CommandParser parser, List<String> arguments, Invocation invocation)
       throws Exception {
     try {
-      CommandLine selected = parser.parseArguments(arguments, invocation.getWorkingDirectory());
+      CommandLine selected =
+          parser.parseArguments(
+              arguments, invocation.getWorkingDirectory(), invocation::parseRevision);
       if (selected.isUsageHelpRequested()) {
         invocation.getStdout().print(selected.getUsageMessage(Ansi.OFF));
       } else if (selected.isVersionHelpRequested()) {
@@ -150,6 +152,7 @@ public final class CommandRunner {
             : command.getSubcommands().keySet();
     return Suggestions.findGitEquivalent(name)
         .filter(_ -> command.getParent() == null)
+        .or(() -> GitAlternatives.findAlternative(command.getCommandName(), name))
         .or(() ->
             Suggestions.findSimilarName(name, candidates)
                 .map(match -> "Did you mean " + match + "?"));

@@ -22,6 +22,6 @@ final class McpCommand implements Subcommand {
                 "the MCP server is not installed: directory="
                     + Extensions.getDirectory("mcp")
                     + " lacks its jars"))
-        .serveMessages(invocation, System.in, CommandRunner.getVersion());
+        .serveMessages(invocation, invocation.getStdin(), CommandRunner.getVersion());
   }
 }

@@ -6,10 +6,12 @@ import dev.piton.api.Revision;
 import dev.piton.api.query.Queries;
 import dev.piton.client.PitonClient;
 import dev.piton.model.ChangesetId;
+import dev.piton.workspace.Workspace;
 import dev.piton.workspace.checkout.CheckoutTarget;
 import dev.piton.workspace.files.SystemCalls;
 import dev.piton.workspace.mount.Mounter;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
@@ -18,6 +20,8 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,8 +32,12 @@ import org.jspecify.annotations.Nullable;
  * the command, once. The command then cleans up in {@code finally} blocks and returns or throws.
  */
 public final class Invocation implements AutoCloseable {
+  private static final Pattern GIT_NAME =
+      Pattern.compile("(?:HEAD|origin/main|origin/HEAD)(?=[~^]|$)");
+
   private final Path workingDirectory;
   private final Map<String, String> environment;
+  private volatile @Nullable InputStream stdin;
   private final Output out;
   private final Output err;
   private final Path home;
@@ -84,6 +92,22 @@ public final class Invocation implements AutoCloseable {
 
   public Map<String, String> getEnvironment() {
     return environment;
+  }
+
+  /**
+   * Only a command with a JVM of its own has one, which the launcher gives to those that read it.
+   */
+  public InputStream getStdin() {
+    if (stdin == null) {
+      throw new CommandException(
+          ExitCode.USAGE, "this command has no standard input; set PITON_DAEMON=off");
+    }
+    return stdin;
+  }
+
+  public Invocation withStdin(InputStream input) {
+    stdin = input;
+    return this;
   }
 
   public Output getStdout() {
@@ -192,6 +216,33 @@ public final class Invocation implements AutoCloseable {
     return pinned != null && revision.isMoving() ? revision.pinTo(pinned) : revision;
   }
 
+  /**
+   * Returns null outside a workspace. The launcher sends a host no command that asks from inside
+   * one.
+   */
+  public @Nullable Path findWorkspaceRoot() {
+    return isHosted() ? null : Workspace.findRoot(workingDirectory);
+  }
+
+  /**
+   * As {@link Revision#parse}, and with Git's names: HEAD is a workspace's base, and elsewhere
+   * main.
+   */
+  public Revision parseRevision(String text) {
+    Matcher name = GIT_NAME.matcher(text);
+    if (!name.lookingAt()) {
+      return Revision.parse(text);
+    }
+    String base = "main";
+    if (name.group().equals("HEAD") && findWorkspaceRoot() != null) {
+      try (Workspace workspace =
+          Workspace.open(workingDirectory, this::getRepository, getSystemCalls(), environment)) {
+        base = workspace.getState().base().changeset().toString();
+      }
+    }
+    return Revision.parse(base + text.substring(name.end()));
+  }
+
   public boolean isHosted() {
     return job != null;
   }
@@ -217,6 +268,9 @@ public final class Invocation implements AutoCloseable {
   public Revision pinRevision(Revision revision, Supplier<ChangesetId> mainReader) {
     if (job == null) {
       return revision;
+    }
+    if (revision instanceof Revision.Ancestor(Revision base, long distance)) {
+      return pinRevision(new Revision.Ancestor(pinRevision(base), distance).pinIn(getRepository()));
     }
     ChangesetId changeset =
         revision.isMoving() ? tips.get(revision) : revision.resolveId(getRepository());

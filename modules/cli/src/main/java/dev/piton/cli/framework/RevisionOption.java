@@ -9,7 +9,7 @@ import picocli.CommandLine.Option;
 /** The {@code --rev} mixin. */
 public final class RevisionOption {
   public static final String FORMS =
-      "A revision is main, a changeset id, a sequence number, git:COMMIT, tag:NAME or branch:NAME.";
+      "A revision is main, HEAD, a changeset id or its start, a sequence number, git:COMMIT, tag:NAME or branch:NAME; ~N goes back N changesets.";
 
   @Option(names = "--rev", paramLabel = "REV", description = "Default: main. " + FORMS)
   private @Nullable Revision revision;
@@ -18,7 +18,7 @@ public final class RevisionOption {
     this(null);
   }
 
-  RevisionOption(@Nullable Revision revision) {
+  public RevisionOption(@Nullable Revision revision) {
     this.revision = revision;
   }
 

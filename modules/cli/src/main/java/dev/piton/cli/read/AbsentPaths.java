@@ -8,6 +8,7 @@ import dev.piton.api.query.PageRequest;
 import dev.piton.cli.framework.CommandException;
 import dev.piton.cli.framework.ExitCode;
 import dev.piton.cli.framework.Invocation;
+import dev.piton.cli.framework.RevisionOption;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Warns of the paths of a query that do not exist, since an empty result for a mistyped path reads
@@ -28,13 +30,22 @@ public final class AbsentPaths {
   /** Brackets are omitted, since they are common in file names. */
   private static final Pattern PATHSPEC_SYNTAX = Pattern.compile("[*?]|^:[(!^]");
 
+  private static final Pattern REVISION_SYNTAX =
+      Pattern.compile(
+          "^(?:master|@|(?:[A-Z]+_)?HEAD)$|^(?:origin|refs)/|@\\{|[~^][0-9!@]*$|^\\^|\\.\\.");
+
   private final Invocation invocation;
   private final Set<RepositoryPath> paths;
+  private boolean isOnServer;
 
   public AbsentPaths(Invocation invocation, List<RepositoryPath> paths) {
     this.invocation = invocation;
     this.paths = new LinkedHashSet<>(paths);
     this.paths.remove(RepositoryPath.ROOT);
+  }
+
+  boolean isEmpty() {
+    return paths.isEmpty();
   }
 
   /** Records that {@code file} and its ancestors exist. */
@@ -53,6 +64,7 @@ public final class AbsentPaths {
     if (paths.isEmpty()) {
       return this;
     }
+    isOnServer = true;
     Repository repository = invocation.getRepository();
     ChangesetId changeset = revision.resolveId(repository);
     PrefetchedTrees trees = PrefetchedTrees.fetchPaths(repository, changeset, List.copyOf(paths));
@@ -101,6 +113,7 @@ public final class AbsentPaths {
                 .formatted(PitonException.quoteValue(path.toString()), scope));
       }
     }
+    paths.stream().findFirst().ifPresent(path -> rejectRevision(path.toString(), scope));
     for (RepositoryPath path : paths.stream().limit(MAX_NAMED_PATH_COUNT).toList()) {
       invocation.printWarning(
           "path="
@@ -112,6 +125,37 @@ public final class AbsentPaths {
     if (paths.size() > MAX_NAMED_PATH_COUNT) {
       invocation.printWarning(
           (paths.size() - MAX_NAMED_PATH_COUNT) + " more paths do not exist " + scope);
+    }
+  }
+
+  /** Git would take {@code text} for a revision, so an empty result would mislead. */
+  private void rejectRevision(String text, String scope) {
+    String advice =
+        REVISION_SYNTAX.matcher(text).find()
+            ? RevisionOption.FORMS
+            : Stream.of("tag:" + text, "branch:" + text)
+                .filter(this::isRef)
+                .map(name -> "For that revision, write " + name + ".")
+                .findFirst()
+                .orElse(null);
+    if (advice != null) {
+      throw new CommandException(
+          ExitCode.USAGE,
+          "path=%s does not exist %s, and is not supported as a revision here. %s"
+              .formatted(PitonException.quoteValue(text), scope, advice));
+    }
+  }
+
+  private boolean isRef(String name) {
+    // A workspace's own diff needs no server.
+    if (!isOnServer) {
+      return false;
+    }
+    try {
+      Revision.parse(name).resolveId(invocation.getRepository());
+      return true;
+    } catch (PitonException _) {
+      return false;
     }
   }
 }

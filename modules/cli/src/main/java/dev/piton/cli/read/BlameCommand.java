@@ -8,6 +8,8 @@ import dev.piton.api.MainRequest;
 import dev.piton.api.RequestContext;
 import dev.piton.api.Revision;
 import dev.piton.api.query.BlameResult;
+import dev.piton.cli.framework.CommandException;
+import dev.piton.cli.framework.ExitCode;
 import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.Output;
 import dev.piton.cli.framework.TerminalText;
@@ -17,8 +19,12 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 @Command(
     name = "blame",
@@ -27,6 +33,15 @@ import picocli.CommandLine.Command;
         "%nEach line starts with the sequence number, the date, the proposer and the author. With --json only the ranges are printed.")
 public final class BlameCommand extends FileCommand {
   private static final int MAX_AUTHOR_WIDTH = 24;
+
+  private static final Pattern LINE_RANGE =
+      Pattern.compile("([0-9]{0,9})(?:,([+-]?)([0-9]{0,9}))?");
+
+  @Option(
+      names = "-L",
+      paramLabel = "START,END",
+      description = "Only these lines, as in 10,20 or 10,+5.")
+  @Nullable String lineRange;
 
   private record BlamedFile(BlameResult blame, byte[] content, Set<ChangesetId> branchChangesets) {}
 
@@ -47,7 +62,7 @@ public final class BlameCommand extends FileCommand {
 
   /** Reads the content only if it will be printed. */
   private BlamedFile readFile(Invocation invocation, Revision pinned) {
-    BlameResult blame = invocation.getQueries().blameFile(pinned, path);
+    BlameResult blame = selectLines(invocation.getQueries().blameFile(pinned, path));
     AtomicReference<ByteBuffer> content = new AtomicReference<>(ByteBuffer.allocate(0));
     if (!json.isEnabled() && !blame.ranges().isEmpty()) {
       FileContent.visitFile(
@@ -70,6 +85,36 @@ public final class BlameCommand extends FileCommand {
             .filter(id -> invocation.getRepository().readChangeset(id).isOnBranch())
             .collect(Collectors.toSet());
     return new BlamedFile(blame, requireNonNull(content.get()).array(), branchChangesets);
+  }
+
+  private BlameResult selectLines(BlameResult blame) {
+    if (lineRange == null) {
+      return blame;
+    }
+    Matcher range = LINE_RANGE.matcher(lineRange);
+    if (!range.matches()
+        || range.group(1).matches("0+")
+        || requireNonNullElse(range.group(3), "").matches("0+")) {
+      throw new CommandException(
+          ExitCode.USAGE,
+          "-L takes line numbers from 1, as in 10,20 or 10,+5; piton grep finds the number of a line");
+    }
+    int start = range.group(1).isEmpty() ? 1 : Integer.parseInt(range.group(1));
+    if (start > blame.countLines()) {
+      throw new CommandException(
+          ExitCode.USAGE,
+          "-L starts at line=%d, but the file has only %d lines"
+              .formatted(start, blame.countLines()));
+    }
+    int end = blame.countLines();
+    if (!requireNonNullElse(range.group(3), "").isEmpty()) {
+      int number = Integer.parseInt(range.group(3));
+      end =
+          range.group(2).isEmpty()
+              ? number
+              : range.group(2).equals("+") ? start + number - 1 : start - number + 1;
+    }
+    return blame.selectLines(Math.min(start, end), Math.max(start, end));
   }
 
   /** The bundle brings the changeset and the content, so only the blame takes a further request. */
@@ -97,6 +142,9 @@ public final class BlameCommand extends FileCommand {
     String originFormat =
         "%" + sequenceWidth + "s %s %-" + proposerWidth + "s %-" + authorWidth + "s ";
     int lineStart = 0;
+    for (int number = 1; !ranges.isEmpty() && number < ranges.getFirst().startLine(); lineStart++) {
+      number += content[lineStart] == '\n' ? 1 : 0;
+    }
     for (BlameResult.Range range : ranges) {
       String origin =
           String.format(

@@ -21,6 +21,7 @@ import dev.piton.cli.framework.RevisionOption;
 import dev.piton.cli.framework.Subcommand;
 import dev.piton.cli.read.AbsentPaths;
 import dev.piton.cli.read.ListCommand;
+import dev.piton.cli.read.RevisionParameters;
 import dev.piton.cli.workspace.Workspaces;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.PitonException;
@@ -42,8 +43,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 @Command(
     name = "grep",
@@ -52,7 +55,7 @@ import picocli.CommandLine.Parameters;
         "%nIn a workspace and without --rev, it searches all files of the base, with the local edits.%nFinding no match is not an error. Put -- before a pattern that starts with -.")
 public final class GrepCommand implements Subcommand {
   @Parameters(
-      paramLabel = "PATTERN [PATH...]",
+      paramLabel = "PATTERN [REV] [PATH...]",
       hideParamSyntax = true,
       description =
           "A regular expression in RE2 syntax; then files or directories from the repository root (default: all), or Git's pathspecs, such as '*.java' and ':!tests'.")
@@ -70,6 +73,7 @@ public final class GrepCommand implements Subcommand {
       description = "Search only the files that match, such as '**/*.java'. Repeatable.")
   List<String> globs = new ArrayList<>();
 
+  @Spec CommandSpec command;
   @Mixin GrepOptions options;
   @Mixin RevisionOption revision;
   @Mixin JsonOption json;
@@ -90,10 +94,16 @@ public final class GrepCommand implements Subcommand {
           ExitCode.USAGE,
           "--json prints the matches; it does not combine with -A, -B, -C, -c or -q");
     }
+    RevisionParameters named =
+        RevisionParameters.parse(
+            invocation, command, arguments, revision.findRevision() == null ? 1 : 0);
     GrepQuery query =
         new GrepQuery(
-            parseSelection(arguments), options.buildPattern(patterns), options.printsPaths);
-    if (!searchFiles(invocation, query, revision.findRevision())) {
+            parseSelection(named.rest()), options.buildPattern(patterns), options.printsPaths);
+    if (!searchFiles(
+        invocation,
+        query,
+        named.revisions().isEmpty() ? revision.findRevision() : named.revisions().getFirst())) {
       options.rejectBasicSyntax(patterns);
       ListCommand.warnOfRootGlobs(invocation, globs);
       if (options.isQuiet) {
@@ -128,7 +138,7 @@ public final class GrepCommand implements Subcommand {
 
   /** Returns whether any line matches. */
   private boolean searchFiles(Invocation invocation, GrepQuery query, @Nullable Revision named) {
-    Path root = named == null ? Workspaces.findRoot(invocation) : null;
+    Path root = named == null ? invocation.findWorkspaceRoot() : null;
     if (root == null) {
       return searchRevision(
           invocation,

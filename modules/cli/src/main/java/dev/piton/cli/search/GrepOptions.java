@@ -2,23 +2,16 @@ package dev.piton.cli.search;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.piton.cli.framework.CommandException;
-import dev.piton.cli.framework.ExitCode;
+import dev.piton.cli.read.BasicSyntax;
 import dev.piton.query.grep.LinePattern;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options of {@code git grep} that shape the pattern and the output. */
 final class GrepOptions {
-  /** Operators of Git's default syntax, which RE2 reads as literals. */
-  private static final Pattern BASIC_OPERATOR =
-      Pattern.compile("(?<!\\\\)(?:\\\\\\\\)*(\\\\[|<>])");
-
   @Option(
       names = "-e",
       paramLabel = "PATTERN",
@@ -114,14 +107,8 @@ final class GrepOptions {
 
   /** Follows a search without a match, which a pattern in Git's default syntax would explain. */
   void rejectBasicSyntax(List<String> texts) {
-    for (String pattern : texts) {
-      Matcher operator = BASIC_OPERATOR.matcher(pattern);
-      if (!isLiteral && syntaxFlags.length == 0 && operator.find()) {
-        throw new CommandException(
-            ExitCode.USAGE,
-            "no match, and %s is a literal in RE2 syntax; write a|b for alternatives and \\b for a word's edge, or pass -E to keep it"
-                .formatted(operator.group(1)));
-      }
+    if (!isLiteral && syntaxFlags.length == 0) {
+      texts.forEach(BasicSyntax::rejectOperators);
     }
   }
 }

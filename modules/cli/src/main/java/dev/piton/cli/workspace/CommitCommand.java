@@ -30,6 +30,7 @@ public final class CommitCommand implements Subcommand {
 
   @Override
   public void run(Invocation invocation) {
+    options.readMessage(invocation);
     if (!options.hasMessage() && !options.isResolved() && !isAmendment) {
       throw new CommandException(ExitCode.USAGE, "commit needs a message (-m)");
     }

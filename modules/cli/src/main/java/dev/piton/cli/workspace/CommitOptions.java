@@ -1,6 +1,8 @@
 package dev.piton.cli.workspace;
 
 import dev.piton.api.Caller;
+import dev.piton.cli.framework.CommandException;
+import dev.piton.cli.framework.ExitCode;
 import dev.piton.cli.framework.Invocation;
 import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.Workspace;
@@ -22,7 +24,21 @@ final class CommitOptions {
   @Option(
       names = {"-m", "--message"},
       paramLabel = "TEXT",
-      description = "The changeset's message.")
+      description = "The changeset's message. Each further one is a paragraph.")
+  private List<String> paragraphs = new ArrayList<>();
+
+  @Option(
+      names = {"-F", "--file"},
+      paramLabel = "FILE",
+      description = "Read the message from FILE; - is standard input.")
+  private @Nullable String messageFile;
+
+  @SuppressWarnings("UnusedVariable") // Every change is taken anyway.
+  @Option(
+      names = {"-a", "--all"},
+      hidden = true)
+  private boolean takesAll;
+
   private @Nullable String message;
 
   @Option(
@@ -42,6 +58,17 @@ final class CommitOptions {
       names = "--resolved",
       description = "Confirm that the files that status lists as unresolved were reviewed.")
   private boolean isResolved;
+
+  /** Precedes every other call. */
+  void readMessage(Invocation invocation) {
+    if (messageFile != null && !paragraphs.isEmpty()) {
+      throw new CommandException(ExitCode.USAGE, "-F excludes -m");
+    }
+    message =
+        messageFile != null
+            ? MessageFile.readMessage(invocation, messageFile)
+            : paragraphs.isEmpty() ? null : String.join("\n\n", paragraphs);
+  }
 
   /** Returns whether an option other than the message describes local changes. */
   boolean needsWorkspace() {

@@ -1,16 +1,21 @@
 package dev.piton.cli.workspace;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.piton.api.Revision;
 import dev.piton.api.query.DiffPage;
+import dev.piton.api.query.PatchOptions;
 import dev.piton.cli.framework.CommandException;
 import dev.piton.cli.framework.ExitCode;
 import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.JsonOption;
-import dev.piton.cli.framework.Output;
 import dev.piton.cli.framework.PagedListing;
 import dev.piton.cli.framework.Subcommand;
+import dev.piton.cli.framework.TerminalText;
+import dev.piton.cli.patch.PatchFormat;
 import dev.piton.cli.read.AbsentPaths;
 import dev.piton.cli.read.ChangesetText;
+import dev.piton.cli.read.RevisionParameters;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.PathSelection;
 import dev.piton.model.RepositoryPath;
@@ -20,16 +25,16 @@ import dev.piton.workspace.scan.LocalFiles;
 import dev.piton.workspace.scan.LocalPatch;
 import dev.piton.workspace.scan.WorkspaceStatus;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 @Command(
     name = "diff",
@@ -37,9 +42,10 @@ import picocli.CommandLine.Parameters;
         "Print the workspace's local changes, or those between two revisions, as a patch.")
 public final class DiffCommand implements Subcommand {
   @Parameters(
-      paramLabel = "PATH",
+      paramLabel = "[REV [REV]] [PATH...]",
+      hideParamSyntax = true,
       description = "Files or directories from the repository root (default: all).")
-  private List<RepositoryPath> paths = new ArrayList<>();
+  private List<String> parameters = new ArrayList<>();
 
   @Option(
       names = "--from",
@@ -53,35 +59,78 @@ public final class DiffCommand implements Subcommand {
       description = "The new revision (default: main). Needs --from.")
   private @Nullable Revision to;
 
-  @Option(names = "--name-status", description = "List the files instead of printing a patch.")
-  private boolean isListing;
-
   @Option(
       names = {"-M", "--find-renames"},
       description = "Show a deleted file and a similar added file as a rename.")
   private boolean findsRenames;
 
+  @Spec private CommandSpec command;
+  @Mixin private PatchFormat format;
   @Mixin private JsonOption json;
 
   @Override
   public void run(Invocation invocation) throws IOException {
-    if (from != null) {
-      Revision oldRevision = invocation.pinRevision(from);
-      Revision newRevision =
-          invocation.pinRevision(Objects.requireNonNullElse(to, Revision.main()));
-      ScopedValue.where(Interruptions.STEP_LISTENER, invocation.getStdout()::reportProgressIfDue)
-          .call(() -> {
-            diffRevisions(invocation, oldRevision, newRevision);
-            return true;
-          });
-    } else if (to != null) {
+    format.checkOptions(json);
+    if (from == null && to != null) {
       throw new CommandException(ExitCode.USAGE, "--to needs --from");
+    }
+    RevisionParameters named =
+        RevisionParameters.parse(invocation, command, parameters, from == null ? 2 : 0);
+    List<RepositoryPath> paths = named.getPaths();
+    List<Revision> revisions = named.revisions();
+    if (from != null) {
+      diffPinned(invocation, from, requireNonNullElse(to, Revision.main()), paths);
+    } else if (revisions.size() == 2
+        || (revisions.size() == 1 && invocation.findWorkspaceRoot() == null)) {
+      diffPinned(
+          invocation,
+          revisions.getFirst(),
+          revisions.size() == 2 ? revisions.getLast() : Revision.main(),
+          paths);
     } else {
-      Workspaces.runInWorkspace(invocation, workspace -> diffWorkspace(invocation, workspace));
+      Workspaces.runInWorkspace(
+          invocation, workspace -> diffLocal(invocation, workspace, revisions, paths));
     }
   }
 
-  private void diffRevisions(Invocation invocation, Revision oldRevision, Revision newRevision)
+  private void diffLocal(
+      Invocation invocation,
+      Workspace workspace,
+      List<Revision> revisions,
+      List<RepositoryPath> paths)
+      throws IOException {
+    Revision base = new Revision.Id(workspace.getState().base().changeset());
+    Revision other =
+        revisions.isEmpty() || revisions.getFirst().equals(base)
+            ? base
+            : new Revision.Id(revisions.getFirst().resolveId(invocation.getRepository()));
+    PathSelection selection = paths.isEmpty() ? PathSelection.ALL : PathSelection.of(paths);
+    if (other.equals(base)) {
+      diffWorkspace(invocation, workspace, paths, selection);
+    } else if (workspace.getStatus().scan().changes().stream()
+        .noneMatch(change -> selection.contains(change.path()))) {
+      diffPinned(invocation, other, base, paths);
+    } else {
+      throw new CommandException(
+          ExitCode.USAGE,
+          "local changes are compared only with HEAD; run piton diff REV HEAD and piton diff, or commit first");
+    }
+  }
+
+  private void diffPinned(
+      Invocation invocation, Revision oldSide, Revision newSide, List<RepositoryPath> paths)
+      throws IOException {
+    Revision oldRevision = invocation.pinRevision(oldSide);
+    Revision newRevision = invocation.pinRevision(newSide);
+    ScopedValue.where(Interruptions.STEP_LISTENER, invocation.getStdout()::reportProgressIfDue)
+        .call(() -> {
+          diffRevisions(invocation, oldRevision, newRevision, paths);
+          return true;
+        });
+  }
+
+  private void diffRevisions(
+      Invocation invocation, Revision oldRevision, Revision newRevision, List<RepositoryPath> paths)
       throws IOException {
     AbsentPaths absentPaths = new AbsentPaths(invocation, paths);
     PagedListing<DiffPage, DiffPage.File> listing =
@@ -98,17 +147,28 @@ public final class DiffCommand implements Subcommand {
             DiffPage::files);
     if (json.isEnabled()) {
       listing.printJson(invocation.getStdout());
-    } else if (isListing) {
-      listing.printText(invocation.getStdout(), ChangesetText::formatFile);
+    } else if (format.isListing()) {
+      listing.printText(
+          invocation.getStdout(),
+          file ->
+              format.omitsStatuses()
+                  ? TerminalText.quotePath(file.path())
+                  : ChangesetText.formatFile(file));
     } else {
-      invocation
-          .getQueries()
-          .writePatch(
-              oldRevision,
-              newRevision,
-              paths,
-              findsRenames,
-              openPatchStream(invocation.getStdout()));
+      // A summary and its patch are two requests, which must see one tip.
+      Revision newId =
+          format.needsContent() ? newRevision.pinIn(invocation.getRepository()) : newRevision;
+      Revision oldId =
+          newId instanceof Revision.Id(ChangesetId id)
+              ? oldRevision.substituteId(newRevision, id)
+              : oldRevision;
+      format.printChanges(
+          invocation.getStdout(),
+          (lineCount, output) ->
+              invocation
+                  .getQueries()
+                  .writePatch(
+                      oldId, newId, paths, new PatchOptions(findsRenames, lineCount), output));
     }
     absentPaths
         .removePresentAt(newRevision)
@@ -116,9 +176,13 @@ public final class DiffCommand implements Subcommand {
         .printWarnings("at either revision");
   }
 
-  private void diffWorkspace(Invocation invocation, Workspace workspace) throws IOException {
+  private void diffWorkspace(
+      Invocation invocation,
+      Workspace workspace,
+      List<RepositoryPath> paths,
+      PathSelection selection)
+      throws IOException {
     record Report(ChangesetId from, List<StatusCommand.File> files) {}
-    PathSelection selection = paths.isEmpty() ? PathSelection.ALL : PathSelection.of(paths);
     try (LocalFiles localFiles = workspace.openLocalFiles()) {
       ChangesetId base = workspace.getState().base().changeset();
       WorkspaceStatus status = workspace.getStatus();
@@ -130,26 +194,32 @@ public final class DiffCommand implements Subcommand {
               .toList();
       if (json.isEnabled()) {
         invocation.getStdout().printJson(new Report(base, files));
-      } else if (isListing) {
-        files.forEach(file -> invocation.getStdout().printLine(StatusCommand.formatFile(file)));
+      } else if (format.isListing()) {
+        files.forEach(file ->
+            invocation
+                .getStdout()
+                .printLine(
+                    format.omitsStatuses()
+                        ? TerminalText.quotePath(file.path())
+                        : StatusCommand.formatFile(file)));
       } else if (!files.isEmpty()) {
-        LocalPatch.writePatch(
-            workspace.getRepository(),
-            base,
-            status.scan().changes().stream()
-                .filter(change -> selection.contains(change.path()))
-                .toList(),
-            findsRenames ? status.renameSources() : Map.of(),
-            localFiles,
-            openPatchStream(invocation.getStdout()));
+        format.printChanges(
+            invocation.getStdout(),
+            (lineCount, output) ->
+                LocalPatch.writePatch(
+                    workspace.getRepository(),
+                    base,
+                    status.scan().changes().stream()
+                        .filter(change -> selection.contains(change.path()))
+                        .toList(),
+                    findsRenames ? status.renameSources() : Map.of(),
+                    localFiles,
+                    lineCount,
+                    output));
       }
       AbsentPaths absentPaths = new AbsentPaths(invocation, paths);
       status.scan().changes().forEach(change -> absentPaths.removeFile(change.path()));
       absentPaths.removeIf(localFiles::hasPath).printWarnings("in the workspace");
     }
-  }
-
-  private static OutputStream openPatchStream(Output output) {
-    return output.isTerminal() ? new EscapingStream(output) : output.getStream();
   }
 }

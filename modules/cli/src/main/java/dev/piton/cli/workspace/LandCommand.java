@@ -75,6 +75,7 @@ public final class LandCommand implements Subcommand {
 
   @Override
   public void run(Invocation invocation) {
+    options.readMessage(invocation);
     if (findBranch() != null) {
       target = RefName.ofBranch(requireNonNull(branch)).describe();
     }

@@ -24,13 +24,16 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(name = "status", description = "List the workspace's local changes.")
 public final class StatusCommand implements Subcommand {
@@ -65,6 +68,11 @@ public final class StatusCommand implements Subcommand {
       List<String> unsupported,
       boolean pendingLand) {}
 
+  @Option(
+      names = {"-s", "--short", "--porcelain"},
+      description = "Print only the changes, as Git prints staged ones.")
+  private boolean isShort;
+
   @Mixin private JsonOption json;
 
   @Override
@@ -97,6 +105,8 @@ public final class StatusCommand implements Subcommand {
                   state.pendingLand() != null);
           if (json.isEnabled()) {
             invocation.getStdout().printJson(report);
+          } else if (isShort) {
+            printShort(invocation.getStdout(), report);
           } else {
             printText(invocation.getStdout(), report, state.base());
           }
@@ -159,6 +169,26 @@ public final class StatusCommand implements Subcommand {
 
   static String formatLine(String status, Object path) {
     return ChangesetText.formatStatus(status, path, null);
+  }
+
+  /** Files that a commit leaves out are untracked, in Git's terms. */
+  private static void printShort(Output output, Report report) {
+    Set<RepositoryPath> unresolved = new TreeSet<>(report.unresolved());
+    for (File file : report.files()) {
+      String code =
+          unresolved.remove(file.path())
+              ? "UU"
+              : Character.toUpperCase(file.status().charAt(0)) + " ";
+      output.printLine(
+          code
+              + " "
+              + (file.from() == null ? "" : TerminalText.quotePath(file.from()) + " -> ")
+              + TerminalText.quotePath(file.path()));
+    }
+    unresolved.forEach(path -> output.printLine("UU " + TerminalText.quotePath(path)));
+    Stream.of(report.outside(), report.nested(), report.exposed(), report.unsupported())
+        .flatMap(List::stream)
+        .forEach(path -> output.printLine("?? " + TerminalText.quotePath(path)));
   }
 
   private static void printText(Output output, Report report, Base base) {

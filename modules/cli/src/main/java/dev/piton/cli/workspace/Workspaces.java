@@ -45,14 +45,6 @@ public final class Workspaces {
 
   private Workspaces() {}
 
-  /**
-   * Returns null outside a workspace. The launcher sends a host no command that asks from inside
-   * one.
-   */
-  public static @Nullable Path findRoot(Invocation invocation) {
-    return invocation.isHosted() ? null : Workspace.findRoot(invocation.getWorkingDirectory());
-  }
-
   public static Workspace openWorkspace(Invocation invocation) {
     Workspace workspace =
         Workspace.open(

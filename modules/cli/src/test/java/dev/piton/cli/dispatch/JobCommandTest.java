@@ -2,6 +2,7 @@ package dev.piton.cli.dispatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piton.api.Revision;
 import dev.piton.cli.framework.JobCommand;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -39,7 +40,7 @@ class JobCommandTest {
     if (command != null) {
       Object expected =
           CommandParser.createFor(arguments.getFirst())
-              .parseArguments(arguments, WORKING_DIRECTORY)
+              .parseArguments(arguments, WORKING_DIRECTORY, Revision::parse)
               .getCommand();
       assertThat(command).usingRecursiveComparison().isEqualTo(expected);
     }

@@ -66,7 +66,11 @@ public final class PatchWriter {
 
   /** Writes every difference that {@code scanner} yields. */
   public static void writePatch(
-      Repository repository, TreeScanner scanner, DiffRenames renames, OutputStream output)
+      Repository repository,
+      TreeScanner scanner,
+      DiffRenames renames,
+      int contextLineCount,
+      OutputStream output)
       throws IOException {
     BufferedOutputStream buffered = new BufferedOutputStream(output, BUFFER_BYTES);
     Deadline nextFlush = Deadline.after(FLUSH_INTERVAL);
@@ -97,6 +101,7 @@ public final class PatchWriter {
             readFile(repository, blobs, file.oldValue()),
             file.path(),
             readFile(repository, blobs, file.newValue()),
+            contextLineCount,
             buffered);
       }
     }
@@ -119,6 +124,7 @@ public final class PatchWriter {
       @Nullable PatchFile oldFile,
       RepositoryPath path,
       @Nullable PatchFile newFile,
+      int contextLineCount,
       OutputStream output)
       throws IOException {
     if (oldFile != null
@@ -126,13 +132,13 @@ public final class PatchWriter {
         && oldFile.mode() != newFile.mode()
         && !(isRegular(oldFile) && isRegular(newFile))) {
       // The format has no change of type.
-      writeFile(oldPath, oldFile, oldPath, null, output);
-      writeFile(path, null, path, newFile, output);
+      writeFile(oldPath, oldFile, oldPath, null, contextLineCount, output);
+      writeFile(path, null, path, newFile, contextLineCount, output);
       return;
     }
     try (var _ =
         ComparisonMemory.reserveForContent(getHeldBytes(oldFile) + getHeldBytes(newFile))) {
-      writeComparison(oldPath, oldFile, path, newFile, output);
+      writeComparison(oldPath, oldFile, path, newFile, contextLineCount, output);
     }
   }
 
@@ -145,6 +151,7 @@ public final class PatchWriter {
       @Nullable PatchFile oldFile,
       RepositoryPath path,
       @Nullable PatchFile newFile,
+      int contextLineCount,
       OutputStream output)
       throws IOException {
     Side oldSide = new Side(oldFile);
@@ -186,7 +193,7 @@ public final class PatchWriter {
     } else if (oldSide.text.length + newSide.text.length > 0) {
       writeLine("--- " + (oldFile == null ? ABSENT_NAME : terminateName(oldName)), output);
       writeLine("+++ " + (newFile == null ? ABSENT_NAME : terminateName(newName)), output);
-      new TextHunkWriter(oldSide.text, newSide.text, output).writeHunks();
+      new TextHunkWriter(oldSide.text, newSide.text, contextLineCount, output).writeHunks();
     }
   }
 

@@ -11,15 +11,16 @@ import java.util.List;
 
 /** Writes the hunks of a unified diff. */
 final class TextHunkWriter {
-  private static final int CONTEXT_LINE_COUNT = 3;
   private static final byte[] NO_NEWLINE_MARKER =
       "\n\\ No newline at end of file\n".getBytes(UTF_8);
 
   private final Lines oldLines;
   private final Lines newLines;
+  private final int contextLineCount;
   private final OutputStream output;
 
-  TextHunkWriter(byte[] oldContent, byte[] newContent, OutputStream output) {
+  TextHunkWriter(byte[] oldContent, byte[] newContent, int contextLineCount, OutputStream output) {
+    this.contextLineCount = contextLineCount;
     oldLines = new Lines(oldContent);
     newLines = new Lines(newContent);
     this.output = output;
@@ -30,7 +31,7 @@ final class TextHunkWriter {
     int startIndex = 0;
     for (int index = 1; index <= edits.size(); index++) {
       if (index == edits.size()
-          || edits.get(index).oldStart() - edits.get(index - 1).oldEnd() > 2 * CONTEXT_LINE_COUNT) {
+          || edits.get(index).oldStart() - edits.get(index - 1).oldEnd() > 2L * contextLineCount) {
         writeHunk(edits.subList(startIndex, index));
         startIndex = index;
       }
@@ -40,8 +41,8 @@ final class TextHunkWriter {
   private void writeHunk(List<Edit> edits) throws IOException {
     Edit first = edits.getFirst();
     Edit last = edits.getLast();
-    int leadingCount = Math.min(CONTEXT_LINE_COUNT, first.oldStart());
-    int trailingCount = Math.min(CONTEXT_LINE_COUNT, oldLines.getCount() - last.oldEnd());
+    int leadingCount = Math.min(contextLineCount, first.oldStart());
+    int trailingCount = Math.min(contextLineCount, oldLines.getCount() - last.oldEnd());
     String oldRange = formatRange(first.oldStart() - leadingCount, last.oldEnd() + trailingCount);
     String newRange = formatRange(first.newStart() - leadingCount, last.newEnd() + trailingCount);
     output.write(("@@ -" + oldRange + " +" + newRange + " @@\n").getBytes(UTF_8));

@@ -287,7 +287,7 @@ class PatchWriterTest {
     RepositoryPath path = RepositoryPath.of("notes /empty");
     ByteArrayOutputStream patch = new ByteArrayOutputStream();
 
-    PatchWriter.writeFile(path, null, path, PatchFile.of(FileMode.FILE, new byte[0]), patch);
+    PatchWriter.writeFile(path, null, path, PatchFile.of(FileMode.FILE, new byte[0]), 3, patch);
 
     assertThat(patch.toString(UTF_8))
         .startsWith("diff --git \"a/notes /empty\" \"b/notes /empty\"\n");
@@ -310,7 +310,7 @@ class PatchWriterTest {
 
     ScopedValue.where(Interruptions.STEP_LISTENER, () -> sizesAtSteps.add(patch.size()))
         .call(() -> {
-          PatchWriter.writeFile(path, null, path, file, patch);
+          PatchWriter.writeFile(path, null, path, file, 3, patch);
           return true;
         });
 

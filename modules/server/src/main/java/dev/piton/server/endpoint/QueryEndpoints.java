@@ -10,6 +10,7 @@ import dev.piton.api.query.FileSelection;
 import dev.piton.api.query.GrepQuery;
 import dev.piton.api.query.LogOptions;
 import dev.piton.api.query.PageRequest;
+import dev.piton.api.query.PatchOptions;
 import dev.piton.api.query.Queries;
 import dev.piton.api.query.QueryResult;
 import dev.piton.model.ChangesetId;
@@ -69,6 +70,7 @@ public final class QueryEndpoints {
             "to",
             "path",
             "format",
+            "context",
             "renames",
             "limit",
             "cursor"),
@@ -162,15 +164,18 @@ public final class QueryEndpoints {
   private void sendPatch(Exchange exchange, Revision from, Revision to) throws IOException {
     exchange.checkCanStream();
     List<RepositoryPath> paths = exchange.getQuery().getPaths();
+    QueryParameters query = exchange.getQuery();
+    long contextCount =
+        query.findText("context") == null
+            ? PatchOptions.DEFAULT_CONTEXT_LINE_COUNT
+            : query.getNumber("context");
+    PatchOptions options =
+        new PatchOptions(query.getFlag("renames"), (int) Math.min(contextCount, Integer.MAX_VALUE));
     ChangesetId toId = to.resolveId(repository);
     exchange.setRevisionHeaders(toId, repository.readChangeset(toId).sequence());
     Revision pinnedTo = new Revision.Id(toId);
     queries.writePatch(
-        from.equals(to) ? pinnedTo : from,
-        pinnedTo,
-        paths,
-        exchange.getQuery().getFlag("renames"),
-        exchange.openResponse("text/plain"));
+        from.substituteId(to, toId), pinnedTo, paths, options, exchange.openResponse("text/plain"));
   }
 
   static PageRequest getPage(QueryParameters query, int defaultLimit) {

@@ -1,7 +1,11 @@
 package dev.piton.store.storage;
 
+import dev.piton.model.ChangesetId;
+import dev.piton.model.Digest;
 import dev.piton.model.ObjectId;
 import dev.piton.model.StoredObject;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +33,21 @@ record ObjectStore(Database database) {
 
   byte @Nullable [] findLoose(ObjectId id) {
     return database.readValue(Column.OBJECTS, id.toKey());
+  }
+
+  /** Returns the first two. No pack holds a changeset. */
+  List<ChangesetId> findChangesetIds(String hexPrefix) {
+    byte[] firstKey =
+        ChangesetId.parse(hexPrefix + "0".repeat(2 * Digest.SIZE_BYTES - hexPrefix.length()))
+            .toKey();
+    int digestOffset = firstKey.length - Digest.SIZE_BYTES;
+    byte[] prefix = Arrays.copyOf(firstKey, digestOffset + hexPrefix.length() / 2);
+    return RecordStreams.streamRecords(
+            database, Column.OBJECTS, new RecordStreams.KeyRange(prefix, firstKey, null))
+        .map(each -> new ChangesetId(Digest.fromBytes(each.key(), digestOffset)))
+        .takeWhile(id -> id.toString().startsWith(hexPrefix))
+        .limit(2)
+        .toList();
   }
 
   /** The object is readable once {@code buffer} is written. */

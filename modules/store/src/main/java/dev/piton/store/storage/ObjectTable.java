@@ -66,6 +66,11 @@ public final class ObjectTable implements TreeSource {
     return readVerified(id, object -> object);
   }
 
+  /** Returns up to two changesets whose ids start with {@code hexPrefix}. */
+  public List<ChangesetId> findChangesetIds(String hexPrefix) {
+    return store.findChangesetIds(hexPrefix);
+  }
+
   public Changeset readChangeset(ChangesetId id) {
     return readVerified(id, Changeset::decode);
   }

@@ -2,6 +2,7 @@ package dev.piton.systemtests.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piton.systemtests.harness.CommandResult;
 import dev.piton.systemtests.harness.Distribution;
 import dev.piton.systemtests.harness.TestCluster;
 import dev.piton.systemtests.harness.TestCommand;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the same arguments with Git and with Piton, on the same history. */
@@ -116,5 +118,131 @@ class GitHabitsTest {
     }
     assertThat(runScript(pair.getFirst(), "piton grep -l foo --rev main"))
         .isEqualTo("src/deep/b.java\nsrc/e.java\n");
+  }
+
+  /** Git's hunk headers also name a function, and its binary patches have other bytes. */
+  private static String normalizePatch(String patch) {
+    return patch
+        .replaceAll("(?m)^(@@ .* @@).*$", "$1")
+        .replace("\"", "")
+        .replace("\\303\\251", "é");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "-2", "main~1", "HEAD^^ -- src", "main~3..main~1", "HEAD~2..", "--author=ann --author ^cat",
+            "--grep Fix", "-i --grep fix -n 2", "-F --grep 'a bug'", "--since 2021-06-01",
+            "--until=2022-06-01T00:00:00Z --after '50 years ago'",
+        "-S needle", "-Sfoo -- docs", "-G needle", "-S needle --name-only", "--name-only -n1",
+            "--follow -S needle src/e.java", "-1 --stat main~2", "--numstat main~2", "-p -S needle",
+            "-U1 -2 src", "--follow -p src/e.java"
+      })
+  void logPrintsWhatGitDoes(String arguments) {
+    assertThat(
+            normalizePatch(
+                runScript(origin, "piton log --oneline " + arguments)
+                    .replaceAll("(?m)^[0-9a-f]{64} [0-9]+ ", "")))
+        .isNotEmpty()
+        .isEqualTo(
+            normalizePatch(
+                runScript(origin, "git log --oneline " + arguments)
+                    .replaceAll("(?m)^[0-9a-f]{40} ", "")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "diff main~1 main",
+        "diff -U0 main~4..main~2 -- src",
+        "diff -U20 HEAD^ HEAD",
+        "diff --stat main~4 main~2",
+        "diff --name-only main~4...main",
+        "diff --numstat main~1",
+        "show main~4:src/deep/b.java"
+      })
+  void diffPrintsWhatGitDoes(String arguments) {
+    assertThat(normalizePatch(runScript(origin, "piton " + arguments)))
+        .isNotEmpty()
+        .isEqualTo(normalizePatch(runScript(origin, "git -c diff.renames=false " + arguments)));
+  }
+
+  @Test
+  void showTakesTheStartOfAnIdAndPrintsItsPatch() {
+    String id = cluster.getApi().getJson("/v1/show?rev=main~2").get("changeset").asString();
+    assertThat(runScript(origin, "piton show " + id.substring(0, 25)))
+        .contains("sequence  3", "Describe the FIX", "-needle\n+needle moved");
+    assertThat(runScript(origin, "piton grep -c needle " + id.substring(0, 24) + "^ -- src"))
+        .isEqualTo("src/a.java:1\n");
+    assertThat(runScript(origin, "piton show --stat HEAD~1"))
+        .contains("src/a.java => src/e.java | 0")
+        .doesNotContain("diff --git");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"4,6", "5,+2", "28", ",2", "6,-2", "7,5", "28,99"})
+  void blameSelectsTheLinesThatGitDoes(String range) {
+    assertThat(
+            runScript(origin, "piton blame -L " + range + " src/e.java")
+                .replaceAll("(?m)^.* ([0-9]+\\))", "$1"))
+        .isEqualTo(
+            runScript(origin, "git blame -s -L " + range + " src/e.java")
+                .replaceAll("(?m)^.* ([0-9]+\\))", "$1"));
+  }
+
+  @Test
+  void workspaceCommandsTakeGitsOptionsAndHead() {
+    List<Path> pair =
+        createEditedPair("sed -i s/foo/bar/ src/e.java && rm src/deep/b.java && echo new >src/new");
+    Path workspace = pair.getFirst();
+    for (String arguments :
+        List.of(
+            "status -s",
+            "diff --stat HEAD",
+            "diff -U1 HEAD -- src/e.java",
+            "diff --name-only HEAD")) {
+      assertThat(normalizePatch(runScript(workspace, "piton " + arguments)))
+          .as(arguments)
+          .isEqualTo(normalizePatch(runScript(pair.getLast(), "git " + arguments)));
+    }
+    assertThat(createScript(workspace, "piton diff main~1").run().assertExitCode(2).stderr())
+        .contains("piton diff REV HEAD");
+    runScript(
+        workspace,
+        "printf '\\357\\273\\277\\r\\nFirst \\r\\n\\r\\n\\r\\nBody\\r\\n' >../message && piton commit -a -F ../message");
+    runScript(
+        workspace,
+        "echo 2 >src/new && echo Second | piton commit -aF - && echo 3 >src/new && piton commit -am Third -m Body");
+    assertThat(
+            createScript(workspace, "piton log --json origin/main..HEAD")
+                .runSuccessfully()
+                .parseJson()
+                .get("changesets")
+                .valueStream()
+                .map(entry -> entry.get("message").asString()))
+        .containsExactly("Third\n\nBody", "Second", "First\n\nBody");
+    assertThat(
+            runScript(
+                workspace,
+                "piton cat src/new --rev HEAD~1; piton show HEAD:src/new; piton diff --name-only main...HEAD~1; piton diff --numstat HEAD^"))
+        .isEqualTo("2\n3\nsrc/deep/b.java\nsrc/e.java\nsrc/new\n1\t1\tsrc/new\n");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      value = {
+        "grep -v foo # grep -v", "grep foo master # A revision is", "log --format=%H # --json",
+            "log HEAD@{1} # A revision is", "log main^2 # A revision is",
+            "log main~1...main # A..B",
+        "log --since tuesday # 2 weeks ago", "log --grep a\\|b # write a|b",
+            "diff --cached # no staging", "blame -L /foo/ src/e.java # line numbers",
+            "blame main src/e.java # --rev", "show master # is not main"
+      })
+  void unsupportedHabitIsAUsageErrorThatNamesTheAlternative(String arguments, String expected) {
+    CommandResult result =
+        cluster.createCommand((Object[]) arguments.split(" ", -1)).run().assertExitCode(2);
+    assertThat(result.stderr()).contains(expected);
+    assertThat(result.getStdout()).isEmpty();
   }
 }

@@ -152,7 +152,7 @@ class ReadCommandsTest {
     "cat src/a.txt --rev 999, 1, 999",
     "log -n 0, 2, --limit=0",
     "log -n -1, 2, --limit=-1",
-    "grep -3 one, 2, Unknown option: '-3'",
+    "ls -3, 2, Unknown option: '-3'",
     "grep one :(icase)*.txt, 2, unsupported magic",
     "grep one\\|two, 2, write a|b",
     "watch src/?.txt, 2, not a pattern",

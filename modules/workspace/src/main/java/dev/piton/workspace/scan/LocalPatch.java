@@ -29,6 +29,7 @@ public final class LocalPatch {
       List<LocalChange> changes,
       Map<RepositoryPath, LocalChange> renameSources,
       LocalFiles files,
+      int contextLineCount,
       OutputStream output)
       throws IOException {
     PrefetchedTrees trees =
@@ -57,7 +58,12 @@ public final class LocalPatch {
                 ? null
                 : PatchFile.of(repository, trees.findValue(root, source.path()));
         PatchWriter.writeFile(
-            source.path(), oldFile, change.path(), getLocalFile(change, files), output);
+            source.path(),
+            oldFile,
+            change.path(),
+            getLocalFile(change, files),
+            contextLineCount,
+            output);
       }
     }
   }

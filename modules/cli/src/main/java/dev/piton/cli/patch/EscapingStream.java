@@ -1,4 +1,4 @@
-package dev.piton.cli.workspace;
+package dev.piton.cli.patch;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

@@ -1,0 +1,2 @@
+/** The forms in which commands print a patch. */
+package dev.piton.cli.patch;

@@ -1,0 +1,23 @@
+package dev.piton.cli.read;
+
+import dev.piton.cli.framework.CommandException;
+import dev.piton.cli.framework.ExitCode;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Recognizes the operators of Git's default pattern syntax that RE2 reads as literals. */
+public final class BasicSyntax {
+  private static final Pattern OPERATOR = Pattern.compile("(?<!\\\\)(?:\\\\\\\\)*+(\\\\[|<>])");
+
+  private BasicSyntax() {}
+
+  public static void rejectOperators(String pattern) {
+    Matcher operator = OPERATOR.matcher(pattern);
+    if (operator.find()) {
+      throw new CommandException(
+          ExitCode.USAGE,
+          "%s is a literal in RE2 syntax; write a|b for alternatives and \\b for a word's edge, or pass -E to keep it"
+              .formatted(operator.group(1)));
+    }
+  }
+}
