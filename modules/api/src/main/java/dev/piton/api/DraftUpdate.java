@@ -19,8 +19,8 @@ public sealed interface DraftUpdate {
   record Abandon(ChangesetId draft) implements DraftUpdate {}
 
   /**
-   * Completes a rebase: lists its {@link DraftService#stageDraft staged} drafts, lowest first. It
-   * is a CONFLICT unless {@code expectations} hold.
+   * Completes a rebase or a push: lists its {@link DraftService#stageDraft staged} drafts, lowest
+   * first. It is a CONFLICT unless {@code expectations} hold.
    */
   record Publish(
       List<Replacement> replacements,
@@ -61,7 +61,7 @@ public sealed interface DraftUpdate {
     /** Returns the drafts that the rebase replaces or drops. */
     public List<ChangesetId> listSources() {
       return Stream.concat(
-              replacements.stream().map(Replacement::source),
+              replacements.stream().filter(each -> !each.startsChange()).map(Replacement::source),
               droppedDrafts.stream().map(DroppedDraft::source))
           .distinct()
           .toList();
@@ -77,7 +77,16 @@ public sealed interface DraftUpdate {
   /**
    * {@code draft} takes the change id of {@code source}, and supersedes that change's open draft.
    */
-  record Replacement(ChangesetId source, ChangesetId draft) {}
+  record Replacement(ChangesetId source, ChangesetId draft) {
+    /** Lists {@code draft} as the first of a change. That needs cluster version 7. */
+    public static Replacement ofNewChange(ChangesetId draft) {
+      return new Replacement(draft, draft);
+    }
+
+    public boolean startsChange() {
+      return source.equals(draft);
+    }
+  }
 
   /**
    * The change of {@code source} has {@code openDraft}, or no open draft if that is null.

@@ -300,6 +300,18 @@ public final class PitonClient extends HttpRepository implements Queries, Rewrit
     return openStream(createJsonPost(caller, target, body));
   }
 
+  /** As {@link #openStream(Caller, String, Object)}, for a body that is not JSON. */
+  public InputStream openBinaryStream(Caller caller, String target, byte[] body) {
+    return openStream(
+        Call.ofBody(
+            "POST",
+            target,
+            Call.Kind.BULK,
+            Headers.BINARY_TYPE,
+            body,
+            caller.token().isEmpty() ? null : caller.token()));
+  }
+
   private InputStream openStream(Call call) {
     return router.openProbedStream(call, EXPENSIVE_CALL_TIMEOUT);
   }

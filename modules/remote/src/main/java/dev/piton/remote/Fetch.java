@@ -1,5 +1,7 @@
 package dev.piton.remote;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.piton.api.Deadline;
 import dev.piton.api.GitObject;
 import dev.piton.api.RequestContext;
@@ -18,6 +20,7 @@ import dev.piton.remote.pack.ObjectSelection;
 import dev.piton.remote.pack.PackSender;
 import dev.piton.remote.wire.FetchRequest;
 import dev.piton.remote.wire.PacketWriter;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -30,7 +33,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The steps of one fetch request that both protocol versions share. Not thread-safe. */
-final class Fetch {
+final class Fetch implements Closeable {
   private static final int MAX_SMALL_DEPTH = 2;
   private static final int MAX_INSPECTED_COUNT = 16;
   private static final Duration KEEP_ALIVE_INTERVAL = Duration.ofSeconds(2);
@@ -43,6 +46,8 @@ final class Fetch {
   private final List<CommitNode> haves;
   private final boolean wantsBranch;
   private @Nullable CommitSelection commits;
+  private @Nullable PackRelay relay;
+  private @Nullable List<String> shallowLines;
   private Deadline keepAliveTime = Deadline.after(KEEP_ALIVE_INTERVAL);
 
   Fetch(GitObjects objects, Namespace namespace, FetchRequest request, RemoteResponse response) {
@@ -113,16 +118,24 @@ final class Fetch {
         : haves;
   }
 
-  CommitSelection selectCommits() {
-    if (commits == null) {
+  /** Selects the commits, and returns the lines that tell the client its new shallow boundary. */
+  List<String> listShallowLines() throws IOException {
+    if (shallowLines == null) {
       ClientState client = readClientState();
       long excludedSequence =
           request.getExcludedRefs().stream().mapToLong(this::resolveExcludedRef).max().orElse(0);
       commits =
-          computeWithMemory(() ->
+          planOrRelay(() ->
               CommitSelection.select(objects, request, client, wants.commits(), excludedSequence));
+      shallowLines =
+          commits == null
+              ? requireNonNull(relay).getShallowLines()
+              : Stream.concat(
+                      commits.getNewShallows().stream().map(id -> "shallow " + id),
+                      commits.getUnshallows().stream().map(id -> "unshallow " + id))
+                  .toList();
     }
-    return commits;
+    return shallowLines;
   }
 
   /**
@@ -151,17 +164,14 @@ final class Fetch {
 
   /** libgit2 rejects a newline after these. */
   void writeShallowLines() throws IOException {
-    for (GitId id : selectCommits().getNewShallows()) {
-      response.getWriter().writeText("shallow " + id);
-    }
-    for (GitId id : selectCommits().getUnshallows()) {
-      response.getWriter().writeText("unshallow " + id);
+    for (String line : listShallowLines()) {
+      response.getWriter().writeText(line);
     }
   }
 
   void sendPack(boolean hasSideBand) throws IOException {
     PacketWriter writer = response.getWriter();
-    CommitSelection selectedCommits = selectCommits();
+    listShallowLines();
     response.beginPack(hasSideBand);
     // Another store may not know a draft's id without the commit.
     wants.commits().stream()
@@ -172,27 +182,21 @@ final class Fetch {
     RequestContext.getCurrent().setHeartbeatSender(() -> hasSideBand && trySendKeepAlive());
     try {
       ObjectSelection selection =
-          computeWithMemory(() -> {
-            ObjectSelection result =
-                new ObjectSelection(
-                    objects, selectedCommits, hasSideBand ? this::sendKeepAlive : () -> {});
-            // A wanted tree is walked whole, so it precedes any comparison with a base.
-            result.addWantedObjects(wants.otherObjects(), wants.filter());
-            if (request.hasOption("include-tag")) {
-              result.addWantedObjects(namespace.findTags(result.getCommits()), wants.filter());
-            }
-            result.addCommitContents(selectedCommits, wants.filter(), wants.hint());
-            result.finishSelection();
-            return result;
-          });
-      response.reserveMemory(PackSender.BUFFER_BYTES + selection.getContentBytes());
+          relay != null ? null : planOrRelay(() -> selectObjects(hasSideBand));
+      response.reserveMemory(
+          PackSender.BUFFER_BYTES
+              + (selection == null ? PackSender.BUFFER_BYTES : selection.getContentBytes()));
       // Admission may now wait within a write, where no other packet can start.
       RequestContext.getCurrent().setHeartbeatSender(() -> false);
-      PackSender.sendPack(
-          objects,
-          selection,
-          response.isCompressed(),
-          hasSideBand ? writer.openDataBand() : writer.getRawOutput());
+      if (selection == null) {
+        requireNonNull(relay).copyPack(writer, hasSideBand);
+      } else {
+        PackSender.sendPack(
+            objects,
+            selection,
+            response.isCompressed(),
+            hasSideBand ? writer.openDataBand() : writer.getRawOutput());
+      }
     } catch (UncheckedIOException e) {
       throw e.getCause();
     } catch (PitonException e) {
@@ -205,6 +209,42 @@ final class Fetch {
     }
     if (hasSideBand) {
       writer.writeFlush();
+    }
+  }
+
+  private ObjectSelection selectObjects(boolean hasSideBand) {
+    CommitSelection selectedCommits = requireNonNull(commits);
+    ObjectSelection selection =
+        new ObjectSelection(objects, selectedCommits, hasSideBand ? this::sendKeepAlive : () -> {});
+    // A wanted tree is walked whole, so it precedes any comparison with a base.
+    selection.addWantedObjects(wants.otherObjects(), wants.filter());
+    if (request.hasOption("include-tag")) {
+      selection.addWantedObjects(namespace.findTags(selection.getCommits()), wants.filter());
+    }
+    selection.addCommitContents(selectedCommits, wants.filter(), wants.hint());
+    selection.finishSelection();
+    return selection;
+  }
+
+  /** Returns null if the plan is too large for this node, and the upstream has taken over. */
+  private <T> @Nullable T planOrRelay(Supplier<T> planner) throws IOException {
+    PackRelay.Upstream upstream = response.findUpstream();
+    try {
+      return computeWithMemory(planner);
+    } catch (PitonException e) {
+      if (upstream == null || e.getCode() != ErrorCode.TOO_LARGE) {
+        throw e;
+      }
+    }
+    commits = null;
+    relay = PackRelay.open(upstream, request, haves.stream().map(CommitNode::getId).toList());
+    return null;
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (relay != null) {
+      relay.close();
     }
   }
 
@@ -256,8 +296,8 @@ final class Fetch {
           ? e
           : new PitonException(
               ErrorCode.TOO_LARGE,
-              ("this node lacks the memory for such a fetch (%s); use --depth, --filter, the URL"
-                      + " /git/paths/PATHS.git or a region cache")
+              ("no node has the memory for such a fetch (%s); use --depth, --filter or the URL"
+                      + " /git/paths/PATHS.git")
                   .formatted(e.getMessage()),
               e);
     }

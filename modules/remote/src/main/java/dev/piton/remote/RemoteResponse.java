@@ -25,6 +25,7 @@ public final class RemoteResponse {
   private Consumer<GitId> commitListener = _ -> {};
   private Section section = Section.LINES;
   private @Nullable GitId sentCommit;
+  private PackRelay.@Nullable Upstream upstream;
 
   /**
    * @param isCompressed whether the network is slow enough to deflate a pack
@@ -44,6 +45,15 @@ public final class RemoteResponse {
       case SIDE_BAND -> writer.writeBandError(message);
       case RAW_PACK -> throw error;
     }
+  }
+
+  /** Lets {@code relayTarget} serve a fetch that is too large for this node. */
+  public void setUpstream(PackRelay.@Nullable Upstream relayTarget) {
+    upstream = relayTarget;
+  }
+
+  PackRelay.@Nullable Upstream findUpstream() {
+    return upstream;
   }
 
   void setCommitListener(Consumer<GitId> listener) {

@@ -40,6 +40,9 @@ final class RepositoryNamespace implements Namespace {
   private static final Pattern DRAFT_REF = Pattern.compile("refs/drafts/([0-9a-f]{64})");
   private static final int WANT_HEAP_BYTES = 300;
 
+  /** Another node may have listed the tags, and a fetch of this size can afford to do so again. */
+  private static final int MIN_LISTING_COMMIT_COUNT = 100;
+
   private final GitObjects objects;
   private final Repository repository;
   private final GitIndex index;
@@ -154,6 +157,9 @@ final class RepositoryNamespace implements Namespace {
   @Override
   public List<GitObject> findTags(List<CommitNode> commits) {
     try {
+      if (commits.size() >= MIN_LISTING_COMMIT_COUNT) {
+        listedRefs.listAllRefs();
+      }
       return index.findAllObjects(listedRefs.findTags(commits), GitIndex.Absence.UNCERTAIN).stream()
           .filter(GitObject.Inline.class::isInstance)
           .toList();

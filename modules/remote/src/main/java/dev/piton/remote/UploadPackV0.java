@@ -44,7 +44,12 @@ record UploadPackV0(GitObjects objects, Namespace namespace, RemoteResponse resp
     if (request.getWants().isEmpty()) {
       return;
     }
-    Fetch fetch = new Fetch(objects, namespace, request, response);
+    try (Fetch fetch = new Fetch(objects, namespace, request, response)) {
+      serveFetch(request, fetch);
+    }
+  }
+
+  private void serveFetch(FetchRequest request, Fetch fetch) throws IOException {
     PacketWriter writer = response.getWriter();
     if (request.isDeepening()) {
       fetch.writeShallowLines();
@@ -57,7 +62,7 @@ record UploadPackV0(GitObjects objects, Namespace namespace, RemoteResponse resp
     boolean isDetailed = request.hasOption("multi_ack_detailed");
     boolean sendsPack =
         request.isDone() || (isDetailed && request.hasOption("no-done") && fetch.isReady());
-    if (sendsPack && !fetch.selectCommits().getNewShallows().isEmpty() && !request.isDeepening()) {
+    if (sendsPack && !fetch.listShallowLines().isEmpty() && !request.isDeepening()) {
       throw PitonException.invalidRequest(
           "main was imported from a shallow clone, so a fetch needs protocol v2 or a depth");
     }

@@ -90,12 +90,17 @@ record UploadPackV2(GitObjects objects, Namespace namespace, RemoteResponse resp
   }
 
   private void fetchObjects(FetchRequest request) throws IOException {
-    PacketWriter writer = response.getWriter();
-    boolean waitsForDone = request.hasOption("wait-for-done");
-    if (request.getWants().isEmpty() && !waitsForDone) {
+    if (request.getWants().isEmpty() && !request.hasOption("wait-for-done")) {
       throw PitonException.invalidRequest("a fetch has no want");
     }
-    Fetch fetch = new Fetch(objects, namespace, request, response);
+    try (Fetch fetch = new Fetch(objects, namespace, request, response)) {
+      serveFetch(request, fetch);
+    }
+  }
+
+  private void serveFetch(FetchRequest request, Fetch fetch) throws IOException {
+    PacketWriter writer = response.getWriter();
+    boolean waitsForDone = request.hasOption("wait-for-done");
     if (!request.isDone() && (waitsForDone || !request.getHaves().isEmpty())) {
       List<GitId> common = fetch.listCommonCommits();
       writer.writeLine("acknowledgments");
@@ -112,7 +117,7 @@ record UploadPackV2(GitObjects objects, Namespace namespace, RemoteResponse resp
       writer.writeLine("ready");
       writer.writeDelimiter();
     }
-    if (!fetch.selectCommits().getNewShallows().isEmpty() || request.isDeepening()) {
+    if (!fetch.listShallowLines().isEmpty() || request.isDeepening()) {
       writer.writeLine("shallow-info");
       fetch.writeShallowLines();
       writer.writeDelimiter();

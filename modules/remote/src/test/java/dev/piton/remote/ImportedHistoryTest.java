@@ -6,15 +6,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piton.git.Omission;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class ImportedHistoryTest extends RemoteFixture {
   private static final String HASH_OBJECT = "-C source hash-object --literally -w --stdin -t ";
@@ -28,10 +33,12 @@ class ImportedHistoryTest extends RemoteFixture {
 
   /** Git's own server gets the same commands, on the same history of merges. */
   @ParameterizedTest
-  @CsvSource({"2, 1", "2, 2", "2, 3", "0, 4", "0, 5"})
+  @MethodSource("listSeeds")
   void anySequenceOfFetchesLeavesTheHistoryThatGitWould(int version, int seed) throws Exception {
     protocolVersion = version;
     Random random = new Random(seed);
+    // The limit is reached among the commits of some fetches, and among the trees of the others.
+    maxPlanBytes = seed % 2 == 0 ? 6000 : Long.MAX_VALUE;
     List<String> tips = createMerges(random);
     for (String clone : List.of("expected", "actual")) {
       runGit("init -q --bare " + clone);
@@ -43,6 +50,7 @@ class ImportedHistoryTest extends RemoteFixture {
       String option =
           switch (random.nextInt(6)) {
             case 0, 1 -> " --depth=" + (1 + random.nextInt(5));
+            case 3, 4 -> " --shallow-since=" + (START_SECONDS + random.nextInt(2 * index + 2));
             case 2 -> isShallow ? " --unshallow" : "";
             default -> "";
           };
@@ -50,7 +58,21 @@ class ImportedHistoryTest extends RemoteFixture {
           random.nextInt(4) == 0 && !option.contains("unshallow")
               ? " +" + tips.get(random.nextInt(index + 1)) + ":refs/heads/old"
               : " +main:main";
-      runGit("-C expected fetch -q" + option + " file://" + directory.resolve("source") + refspec);
+      try {
+        runGit(
+            "-C expected fetch -q" + option + " file://" + directory.resolve("source") + refspec);
+      } catch (IOException e) {
+        // Git can name a shallow commit that it does not send, and later fails to deepen that.
+        assertThat(e.getMessage())
+            .containsAnyOf("no commits selected", "error in object: unshallow");
+        if (e.getMessage().contains("unshallow")) {
+          runGit("-C actual fetch -q" + option + " " + getUrl() + refspec);
+          break;
+        }
+        assertThatThrownBy(() -> runGit("-C actual fetch -q" + option + " " + getUrl() + refspec))
+            .hasMessageContaining("no commits selected");
+        continue;
+      }
       runGit("-C actual fetch -q" + option + " " + getUrl() + refspec);
 
       assertThat(runGit("-C actual rev-list --all --objects"))
@@ -59,6 +81,12 @@ class ImportedHistoryTest extends RemoteFixture {
       isShallow = runGit("-C actual rev-parse --is-shallow-repository").equals("true");
     }
     runGit("-C actual fsck --strict");
+    assertThat(relayCount.get() > 0).isEqualTo(seed % 2 == 0);
+  }
+
+  static Stream<Arguments> listSeeds() {
+    return IntStream.rangeClosed(1, Integer.getInteger("seeds", 10))
+        .mapToObj(seed -> Arguments.of(seed % 3 == 0 ? 0 : 2, seed));
   }
 
   @ParameterizedTest

@@ -22,11 +22,13 @@ import dev.piton.model.ChangesetId;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.git.GitCommitHeader;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -173,6 +175,44 @@ class PushTest extends RemoteFixture {
         .toIterable()
         .filteredOn(file -> file.copySource() != null)
         .hasSize(hasMemory ? 3 : 2);
+  }
+
+  @Test
+  void faultAtAnyStepListsAllDraftsOfAStackOrNone() throws Exception {
+    cloneRepository("", "repo.git");
+    commitFile("one", "1", "One\n");
+    commitFile("two", "1", "Two\n\nChange-Id: I2\n");
+    commitFile("three", "1", "Three\n");
+    int listedCount = 0;
+    for (int faultStep = 1; listedCount == 0; faultStep++) {
+      AtomicInteger remainingSteps = new AtomicInteger(faultStep);
+      requestContext =
+          new RequestContext() {
+            @Override
+            public Deadline getDeadline() {
+              return Deadline.after(TIMEOUT);
+            }
+
+            @Override
+            public void restartDeadline() {
+              if (remainingSteps.decrementAndGet() == 0) {
+                throw PitonException.unavailable("an injected fault");
+              }
+            }
+          };
+      try {
+        push(REVIEW);
+      } catch (IOException e) {
+        assertThat(e).hasMessageContaining("an injected fault");
+      }
+      listedCount =
+          repository
+              .getDrafts()
+              .listDrafts(new DraftQuery(DraftState.OPEN, null, null, List.of(), 10, null))
+              .drafts()
+              .size();
+    }
+    assertThat(listedCount).isEqualTo(3);
   }
 
   @Test

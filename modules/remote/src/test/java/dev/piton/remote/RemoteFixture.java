@@ -7,11 +7,13 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
+import dev.piton.api.Deadline;
 import dev.piton.api.FileEdit;
 import dev.piton.api.RequestContext;
 import dev.piton.git.GitImporter;
 import dev.piton.git.ImportProgress;
 import dev.piton.model.ChangesetId;
+import dev.piton.model.MemoryLimitException;
 import dev.piton.model.PitonException;
 import dev.piton.testing.InMemoryRepository;
 import java.io.ByteArrayInputStream;
@@ -19,6 +21,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -53,6 +56,12 @@ abstract class RemoteFixture {
   volatile Caller caller = InMemoryRepository.ADMIN;
   volatile RequestContext requestContext = RequestContext.getCurrent();
   volatile boolean compresses;
+
+  /** A fetch whose plan needs more is relayed to a second remote without a limit. */
+  volatile long maxPlanBytes = Long.MAX_VALUE;
+
+  final AtomicInteger relayCount = new AtomicInteger();
+
   int protocolVersion = 2;
   private HttpServer server;
 
@@ -173,11 +182,7 @@ abstract class RemoteFixture {
           request = new GZIPInputStream(request);
         }
         RemoteResponse response = new RemoteResponse(body, compresses, _ -> {});
-        try {
-          remote.serveUploadPack(url, protocol, request, response);
-        } catch (PitonException e) {
-          response.sendError(e);
-        }
+        serveFetch(url, protocol, request, response);
         type += "result";
       }
     } catch (RuntimeException e) {
@@ -190,6 +195,57 @@ abstract class RemoteFixture {
     exchange.sendResponseHeaders(status, body.size() == 0 ? -1 : body.size());
     try (OutputStream output = exchange.getResponseBody()) {
       body.writeTo(output);
+    }
+  }
+
+  private void serveFetch(RemoteUrl url, String protocol, InputStream body, RemoteResponse response)
+      throws IOException {
+    RequestContext unlimited = RequestContext.getCurrent();
+    response.setUpstream(request -> {
+      relayCount.incrementAndGet();
+      ByteArrayOutputStream output = new ByteArrayOutputStream();
+      try {
+        serveInContext(
+            unlimited,
+            url,
+            "version=2",
+            new ByteArrayInputStream(request),
+            new RemoteResponse(output, true, _ -> {}));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      return new ByteArrayInputStream(output.toByteArray());
+    });
+    RequestContext limited =
+        new RequestContext() {
+          @Override
+          public Deadline getDeadline() {
+            return Deadline.after(TIMEOUT);
+          }
+
+          @Override
+          public void holdMemory(long sizeBytes) {
+            MemoryLimitException.checkLimit("size_bytes", sizeBytes, maxPlanBytes);
+          }
+        };
+    serveInContext(limited, url, protocol, body, response);
+  }
+
+  private void serveInContext(
+      RequestContext context,
+      RemoteUrl url,
+      String protocol,
+      InputStream body,
+      RemoteResponse response)
+      throws IOException {
+    try {
+      ScopedValue.where(RequestContext.CURRENT, context)
+          .call(() -> {
+            remote.serveUploadPack(url, protocol, body, response);
+            return true;
+          });
+    } catch (PitonException e) {
+      response.sendError(e);
     }
   }
 }

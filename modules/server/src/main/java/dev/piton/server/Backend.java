@@ -4,6 +4,7 @@ import dev.piton.api.FeedSource;
 import dev.piton.api.HistoryId;
 import dev.piton.api.Repository;
 import dev.piton.api.query.Searches;
+import dev.piton.client.PitonClient;
 import dev.piton.config.NodeConfig;
 import dev.piton.query.TreeSearches;
 import dev.piton.query.narrow.SearchAccelerator;
@@ -17,6 +18,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** What differs between a store and a cache. Thread-safe. */
 interface Backend extends AutoCloseable {
@@ -67,6 +69,11 @@ interface Backend extends AutoCloseable {
     return findClusterTime()
         .map(TimeBounds::of)
         .orElseGet(() -> new TimeBounds(Instant.MIN, Instant.now()));
+  }
+
+  /** Returns the client of the next tier, or null on a store. */
+  default @Nullable PitonClient findUpstream() {
+    return null;
   }
 
   /** Frees cached memory for one very large request. */

@@ -211,6 +211,11 @@ final class CacheBackend implements Backend {
   }
 
   @Override
+  public PitonClient findUpstream() {
+    return upstream;
+  }
+
+  @Override
   public void evictMemory() {
     cache.evictMemory();
   }

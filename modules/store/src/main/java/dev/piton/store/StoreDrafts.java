@@ -151,6 +151,10 @@ final class StoreDrafts implements DraftService {
             .anyMatch(each -> each.revision() != null && each.openDraft() == null)) {
       logClient.requireClusterVersion(ClusterVersion.V7, "the drop of a draft that is not open");
     }
+    if (update instanceof DraftUpdate.Publish publish
+        && publish.replacements().stream().anyMatch(DraftUpdate.Replacement::startsChange)) {
+      logClient.requireClusterVersion(ClusterVersion.V7, "the listing of a new stack");
+    }
     router.routeRepeatable(
         () -> {
           updater.updateDrafts(caller, update);

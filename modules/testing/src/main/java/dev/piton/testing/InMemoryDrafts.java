@@ -202,8 +202,10 @@ final class InMemoryDrafts implements DraftService {
       listStack(each.draft()).stream()
           .filter(entries::containsKey)
           .forEach(this::checkNotAbandoned);
-      ChangeRecord record = readChanges(List.of(each.source())).getFirst();
-      if (record.isDiscarded()
+      ChangeRecord record =
+          each.startsChange() ? null : readChanges(List.of(each.source())).getFirst();
+      if (record != null
+          && record.isDiscarded()
           && !record.proposer().equals(caller.subject())
           && !entries.containsKey(each.draft())) {
         throw PitonException.invalidRequest("change=" + record.id() + " is closed");
@@ -216,7 +218,8 @@ final class InMemoryDrafts implements DraftService {
     for (DraftUpdate.Replacement each : publish.replacements()) {
       if (!entries.containsKey(each.draft())) {
         int eventIndex = events.size();
-        addDraft(each.draft(), getEntry(each.source()).change());
+        addDraft(
+            each.draft(), each.startsChange() ? each.draft() : getEntry(each.source()).change());
         supersedeOpenDrafts(
             each.source(), draft -> !draft.equals(each.draft()) || hasLandedAfterBase(draft));
         if (getEntry(each.draft()).state() != DraftState.OPEN) {

@@ -1,5 +1,6 @@
 package dev.piton.remote.pack;
 
+import dev.piton.model.PitonException;
 import dev.piton.model.git.GitCommitHeader;
 import dev.piton.model.git.GitId;
 import dev.piton.remote.wire.FetchRequest;
@@ -56,15 +57,13 @@ public final class CommitSelection {
     } else if (depth > 0 && request.hasOption("deepen-relative")) {
       selection.walkCommits(client.getShallows(), depth + 1, _ -> false, _ -> false);
       selection.addMissingAncestors(wants);
+    } else if (depth > 0) {
+      selection.walkCommits(wants, depth, _ -> false, _ -> false);
     } else {
-      selection.walkCommits(
-          wants,
-          depth > 0 ? depth : UNLIMITED,
-          _ -> false,
-          node ->
-              node.getMainSequence() <= excludedSequence
-                  || (since != null
-                      && GitCommitHeader.parseCommitTime(node.commit().content()) < since));
+      selection.walkIncluded(node ->
+          node.getMainSequence() > excludedSequence
+              && (since == null
+                  || GitCommitHeader.parseCommitTime(node.commit().content()) >= since));
     }
     return selection;
   }
@@ -74,16 +73,52 @@ public final class CommitSelection {
   }
 
   /**
+   * As in Git, the boundary is that of all included commits, also of those behind a merge on the
+   * boundary, which the client may reach in another way. Unlike Git, it also sends those, since a
+   * later fetch fails to deepen a shallow commit that the client lacks.
+   */
+  private void walkIncluded(Predicate<CommitNode> isIncluded) {
+    wants.forEach(graph::addNode);
+    Map<GitId, CommitNode> included = new LinkedHashMap<>();
+    for (List<CommitNode> level = List.copyOf(wants); !level.isEmpty(); ) {
+      List<CommitNode> children =
+          level.stream()
+              .filter(
+                  node -> isIncluded.test(node) && included.putIfAbsent(node.getId(), node) == null)
+              .toList();
+      graph.loadParents(children, UNLIMITED);
+      level =
+          children.stream().flatMap(child -> child.parents().stream()).map(graph::getNode).toList();
+    }
+    if (included.isEmpty()) {
+      throw PitonException.invalidRequest("no commits selected for shallow requests");
+    }
+    Predicate<CommitNode> isOnBoundary =
+        node ->
+            included.containsKey(node.getId()) && !included.keySet().containsAll(node.parents());
+    List<CommitNode> roots = new ArrayList<>(wants);
+    included.values().stream().filter(isOnBoundary).forEach(roots::add);
+    client.getShallows().stream()
+        .filter(node -> included.containsKey(node.getId()))
+        .forEach(roots::add);
+    walkCommits(
+        roots,
+        UNLIMITED,
+        node -> !included.containsKey(node.getId()) && client.hasCommit(node),
+        isOnBoundary);
+  }
+
+  /**
    * Walks breadth-first, so each commit is visited at its least depth.
    *
    * @param isComplete whether the client needs nothing behind a commit
-   * @param isExcluded whether a commit's children become shallow
+   * @param isOnBoundary whether a commit becomes shallow
    */
   private void walkCommits(
       List<CommitNode> roots,
       int maxDepth,
       Predicate<CommitNode> isComplete,
-      Predicate<CommitNode> isExcluded) {
+      Predicate<CommitNode> isOnBoundary) {
     List<CommitNode> level = new ArrayList<>();
     for (CommitNode root : roots) {
       graph.addNode(root);
@@ -100,10 +135,7 @@ public final class CommitSelection {
         graph.loadParents(children, maxDepth - depth);
       }
       for (CommitNode child : children) {
-        boolean isCut =
-            depth == maxDepth
-                ? !child.parents().isEmpty()
-                : child.parents().stream().map(graph::getNode).anyMatch(isExcluded);
+        boolean isCut = depth == maxDepth ? !child.parents().isEmpty() : isOnBoundary.test(child);
         if (isCut || child.commit().isShallow()) {
           if (!client.isShallow(child.getId())) {
             newShallows.add(child.getId());

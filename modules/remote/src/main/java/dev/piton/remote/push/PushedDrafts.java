@@ -7,6 +7,7 @@ import dev.piton.api.AbandonedDraftException;
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
 import dev.piton.api.ChangeRecord;
+import dev.piton.api.DraftService;
 import dev.piton.api.DraftState;
 import dev.piton.api.DraftUpdate;
 import dev.piton.api.KeyLookups;
@@ -51,30 +52,32 @@ final class PushedDrafts {
     this.caller = caller;
     this.base = base;
     this.commits = commits;
-    for (ConvertedCommit commit : commits) {
-      if (!loadDraft(getCommitKey(commit)) && commit.changeId() != null) {
-        loadDraft(getFirstKey(commit));
-      }
-    }
+    loadDrafts();
   }
 
   boolean hasEarlierDraft() {
     return !earlierDrafts.isEmpty();
   }
 
-  /** Lists or finds one draft for each commit, lowest first. */
+  /**
+   * Lists or finds one draft for each commit, lowest first. The stack is staged, which nobody sees,
+   * and then listed by one entry.
+   */
   List<ChangesetId> listDrafts() {
-    checkStack();
-    List<ChangesetId> drafts = new ArrayList<>();
-    for (ConvertedCommit commit : commits) {
-      ChangesetId earlier = earlierDrafts.get(getCommitKey(commit));
-      drafts.add(
-          earlier != null
-              ? earlier
-              : listDraft(commit, drafts.isEmpty() ? base : drafts.getLast()));
-      RequestContext.getCurrent().restartDeadline();
+    ConvertedCommit lowest = commits.getFirst();
+    if (commits.size() == 1 && lowest.changeId() == null && !hasEarlierDraft()) {
+      return List.of(
+          repository.createDraft(
+              caller.withDraftKey(getCommitKey(lowest)), toChange(lowest, base)));
     }
-    return drafts;
+    while (true) {
+      StagedStack stack = new StagedStack();
+      commits.forEach(stack::addCommit);
+      if (stack.tryPublish()) {
+        return stack.drafts;
+      }
+      loadDrafts();
+    }
   }
 
   /**
@@ -82,83 +85,91 @@ final class PushedDrafts {
    * key skips the abandoned drafts of earlier attempts.
    */
   List<ChangesetId> listLandDrafts() {
-    checkStack();
-    List<ChangesetId> drafts = new ArrayList<>();
-    for (int attempt = 0; drafts.size() < commits.size(); ) {
-      ChangesetId parent = drafts.isEmpty() ? base : drafts.getLast();
-      String key = createKey("land " + commits.getLast().id() + " " + parent + " " + attempt);
-      try {
-        drafts.add(
-            repository.createDraft(
-                caller.withDraftKey(key),
-                commits.get(drafts.size()).toChange(parent).withBranch(branch)));
-        attempt = 0;
-      } catch (AbandonedDraftException _) {
-        attempt++;
-      }
-      RequestContext.getCurrent().restartDeadline();
-    }
-    return drafts;
-  }
-
-  /**
-   * Throws what listing would throw halfway. It stages the stack, which nobody sees, so that the
-   * stores apply all their rules to each commit.
-   */
-  private void checkStack() {
-    ChangesetId parent = base;
-    for (ConvertedCommit commit : commits) {
-      ChangesetId draft = earlierDrafts.get(getCommitKey(commit));
-      if (draft != null) {
-        checkCurrent(draft);
-      } else if (commits.size() > 1) {
-        draft =
-            repository
-                .getDrafts()
-                .stageDraft(caller.ensureDraftKey(), commit.toChange(parent).withBranch(branch));
-        ChangesetId first = earlierDrafts.get(getFirstKey(commit));
-        if (first != null && hasSameContent(first, draft)) {
-          draft = checkCurrent(first);
-        } else if (first != null) {
-          getOpenDraft(commit, readRecord(first));
+    while (true) {
+      StagedStack stack = new StagedStack();
+      for (int attempt = 0; stack.drafts.size() < commits.size(); ) {
+        String key =
+            createKey("land " + commits.getLast().id() + " " + stack.getTop() + " " + attempt);
+        try {
+          ChangesetId draft =
+              stageDraft(key, toChange(commits.get(stack.drafts.size()), stack.getTop()));
+          stack.drafts.add(draft);
+          attempt = 0;
+        } catch (AbandonedDraftException _) {
+          attempt++;
         }
       }
-      parent = draft != null ? draft : parent;
-      RequestContext.getCurrent().restartDeadline();
+      // Staging returns the listed draft of a key, and a publication skips that.
+      DraftUpdate.Publish publish =
+          new DraftUpdate.Publish(
+              stack.drafts.stream().map(DraftUpdate.Replacement::ofNewChange).toList());
+      if (repository.getDrafts().tryPublishDrafts(caller, publish)) {
+        return stack.drafts;
+      }
     }
   }
 
-  private ChangesetId listDraft(ConvertedCommit commit, ChangesetId parent) {
-    Change change = commit.toChange(parent).withBranch(branch);
-    ChangesetId first = earlierDrafts.get(getFirstKey(commit));
-    if (first == null) {
-      first = repository.createDraft(caller.withDraftKey(getFirstKey(commit)), change);
-      if (commit.changeId() == null) {
-        return first;
+  /** The drafts of one attempt, and the update that lists the new ones. */
+  private final class StagedStack {
+    final List<ChangesetId> drafts = new ArrayList<>();
+    final List<DraftUpdate.Replacement> replacements = new ArrayList<>();
+    final List<DraftUpdate.Expectation> expectations = new ArrayList<>();
+
+    ChangesetId getTop() {
+      return drafts.isEmpty() ? base : drafts.getLast();
+    }
+
+    void addCommit(ConvertedCommit commit) {
+      ChangesetId earlier = earlierDrafts.get(getCommitKey(commit));
+      ChangesetId first = earlierDrafts.get(getFirstKey(commit));
+      Change change = toChange(commit, getTop());
+      if (earlier != null) {
+        drafts.add(checkCurrent(earlier));
+      } else if (first == null) {
+        drafts.add(stageDraft(getFirstKey(commit), change));
+        replacements.add(DraftUpdate.Replacement.ofNewChange(drafts.getLast()));
+      } else {
+        ChangeRecord record = readRecord(first);
+        Lineage lineage =
+            Lineage.ofRewrite(repository, Lineage.Kind.AMENDMENT, record.getLatest().draft());
+        ChangesetId staged = stageDraft(getCommitKey(commit), change.withLineage(lineage));
+        if (hasSameContent(first, staged)) {
+          drafts.add(checkCurrent(first));
+        } else {
+          drafts.add(staged);
+          replacements.add(new DraftUpdate.Replacement(getOpenDraft(commit, record), staged));
+          expectations.add(record.toExpectation());
+        }
       }
     }
-    // Another commit may have taken the key of the Change-Id, also since the lookup.
-    Caller keyed = caller.withDraftKey(getCommitKey(commit));
-    while (true) {
-      RequestContext.getCurrent().checkDeadline();
-      ChangeRecord record = readRecord(first);
-      Lineage lineage =
-          Lineage.ofRewrite(repository, Lineage.Kind.AMENDMENT, record.getLatest().draft());
-      ChangesetId staged = repository.getDrafts().stageDraft(keyed, change.withLineage(lineage));
-      if (hasSameContent(first, staged)) {
-        return checkCurrent(first);
-      }
-      // A concurrent push of this commit has listed it.
-      if (!repository.getDrafts().readStatuses(List.of(staged)).isEmpty()) {
-        return staged;
-      }
-      DraftUpdate.Publish publish =
-          new DraftUpdate.Publish(
-              List.of(new DraftUpdate.Replacement(getOpenDraft(commit, record), staged)),
-              List.of(),
-              List.of(record.toExpectation()));
-      if (repository.getDrafts().tryPublishDrafts(caller, publish)) {
-        return staged;
+
+    /** Returns false if a concurrent push has taken a key, perhaps for another commit. */
+    boolean tryPublish() {
+      DraftService service = repository.getDrafts();
+      return replacements.isEmpty()
+          || (service
+                  .readStatuses(replacements.stream().map(DraftUpdate.Replacement::draft).toList())
+                  .isEmpty()
+              && service.tryPublishDrafts(
+                  caller, new DraftUpdate.Publish(replacements, List.of(), expectations)));
+    }
+  }
+
+  private Change toChange(ConvertedCommit commit, ChangesetId parent) {
+    return commit.toChange(parent).withBranch(branch);
+  }
+
+  private ChangesetId stageDraft(String key, Change change) {
+    RequestContext.getCurrent().checkDeadline();
+    ChangesetId draft = repository.getDrafts().stageDraft(caller.withDraftKey(key), change);
+    RequestContext.getCurrent().restartDeadline();
+    return draft;
+  }
+
+  private void loadDrafts() {
+    for (ConvertedCommit commit : commits) {
+      if (!loadDraft(getCommitKey(commit)) && commit.changeId() != null) {
+        loadDraft(getFirstKey(commit));
       }
     }
   }

@@ -8,7 +8,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One stateless request of a fetch, in protocol v0 or v2. Immutable once it is parsed. */
@@ -37,6 +39,7 @@ public final class FetchRequest {
   private final List<String> excludedRefs = new ArrayList<>();
   private final Set<String> options = new LinkedHashSet<>();
   private ObjectFilter filter = ObjectFilter.NONE;
+  private @Nullable String filterLine;
   private int depth;
   private @Nullable Long sinceSeconds;
   private boolean hasNegotiation = true;
@@ -90,7 +93,10 @@ public final class FetchRequest {
       case "want" -> addId(wants, value);
       case "have" -> addId(haves, value);
       case "shallow" -> addId(shallows, value);
-      case "filter" -> filter = ObjectFilter.parse(value);
+      case "filter" -> {
+        filter = ObjectFilter.parse(value);
+        filterLine = line;
+      }
       case "deepen" -> depth = (int) Math.min(parseNumber(line, value), INFINITE_DEPTH);
       case "deepen-since" -> sinceSeconds = parseNumber(line, value);
       case "deepen-not" -> {
@@ -129,6 +135,29 @@ public final class FetchRequest {
       throw PitonException.invalidRequest("deepen excludes deepen-since and deepen-not");
     }
     return this;
+  }
+
+  /** Writes this as a request of v2 that has {@code commonCommits}, and ends the negotiation. */
+  public void writeFinalRequest(List<GitId> commonCommits, PacketWriter writer) throws IOException {
+    List<String> lines = new ArrayList<>();
+    wants.forEach(id -> lines.add("want " + id));
+    commonCommits.forEach(id -> lines.add("have " + id));
+    shallows.forEach(id -> lines.add("shallow " + id));
+    excludedRefs.forEach(name -> lines.add("deepen-not " + name));
+    Stream.of("include-tag", "deepen-relative").filter(this::hasOption).forEach(lines::add);
+    Stream.of(
+            filterLine,
+            depth > 0 ? "deepen " + depth : null,
+            sinceSeconds == null ? null : "deepen-since " + sinceSeconds,
+            "done")
+        .filter(Objects::nonNull)
+        .forEach(lines::add);
+    writer.writeLine("command=fetch");
+    writer.writeDelimiter();
+    for (String line : lines) {
+      writer.writeLine(line);
+    }
+    writer.writeFlush();
   }
 
   public List<GitId> getWants() {

@@ -9,7 +9,7 @@ import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads pkt-lines of text, and no byte past the last one. Malformed input is INVALID_REQUEST. Not
+ * Reads pkt-lines, and no byte past the last one. Malformed input is INVALID_REQUEST. Not
  * thread-safe.
  */
 public final class PacketReader {
@@ -30,6 +30,16 @@ public final class PacketReader {
 
   /** Returns the next line without its newline, or null at the end of a section. */
   public @Nullable String readLine() throws IOException {
+    byte[] data = readPacket();
+    if (data == null) {
+      return null;
+    }
+    boolean hasNewline = data.length > 0 && data[data.length - 1] == '\n';
+    return new String(data, 0, data.length - (hasNewline ? 1 : 0), UTF_8);
+  }
+
+  /** Returns the bytes of the next packet, or null at the end of a section. */
+  public byte @Nullable [] readPacket() throws IOException {
     byte[] header = input.readNBytes(PacketWriter.HEADER_BYTES);
     if (header.length == 0) {
       end = End.INPUT;
@@ -53,8 +63,7 @@ public final class PacketReader {
     if (data.length < length - PacketWriter.HEADER_BYTES) {
       throw PitonException.invalidRequest("the request ends within a pkt-line");
     }
-    boolean hasNewline = data.length > 0 && data[data.length - 1] == '\n';
-    return new String(data, 0, data.length - (hasNewline ? 1 : 0), UTF_8);
+    return data;
   }
 
   /** Returns why {@link #readLine} last returned null. */

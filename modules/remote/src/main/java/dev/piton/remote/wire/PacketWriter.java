@@ -13,9 +13,9 @@ public final class PacketWriter {
   static final int HEADER_BYTES = 4;
   static final int MAX_PACKET_BYTES = 65_520;
 
-  private static final int DATA_BAND = 1;
+  public static final int DATA_BAND = 1;
   private static final int MESSAGE_BAND = 2;
-  private static final int ERROR_BAND = 3;
+  public static final int ERROR_BAND = 3;
   private static final int MAX_MESSAGE_LENGTH = 2000;
   private static final Pattern CONTROL_CHARACTER = Pattern.compile("[\\p{Cc}\\p{Cf}]");
 

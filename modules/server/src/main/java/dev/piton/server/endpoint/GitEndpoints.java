@@ -7,6 +7,7 @@ import static dev.piton.server.admission.RequestClass.READ;
 import dev.piton.api.Caller;
 import dev.piton.api.Repository;
 import dev.piton.api.RequestContext;
+import dev.piton.client.PitonClient;
 import dev.piton.model.Limits;
 import dev.piton.model.PitonException;
 import dev.piton.model.git.GitId;
@@ -22,10 +23,14 @@ import java.io.InputStream;
 import java.util.List;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipException;
+import org.jspecify.annotations.Nullable;
 
 /** Git's smart HTTP protocol, at the URLs of {@link RemoteUrl}. */
 public final class GitEndpoints {
   private static final String PROTOCOL_HEADER = "Git-Protocol";
+
+  /** Marks the request of a {@link PackRelay}, which is in protocol v2. */
+  private static final String RELAY_PARAMETER = "relayed";
 
   /**
    * Git prints the refusal of a pack only if the node has read all of it, past the pack's limit.
@@ -33,15 +38,24 @@ public final class GitEndpoints {
   private static final long MAX_PUSH_BODY_BYTES = 4L << 30;
 
   private final GitRemote remote;
+  private final @Nullable PitonClient upstream;
 
-  public GitEndpoints(Repository repository) {
+  /** {@code upstream} is null on a store. */
+  public GitEndpoints(Repository repository, @Nullable PitonClient upstream) {
+    this.upstream = upstream;
     this.remote = new GitRemote(repository);
   }
 
   public List<Route> getRoutes() {
     return List.of(
         Route.ofGet(GitRequests.INFO_REFS_PATH, READ, this::serveAdvertisement, "service"),
-        Route.ofPost(GitRequests.UPLOAD_PACK_PATH, BULK, this::serveUploadPack),
+        new Route(
+            "POST",
+            GitRequests.UPLOAD_PACK_PATH,
+            BULK,
+            List.of(RELAY_PARAMETER),
+            Limits.MAX_REQUEST_BYTES,
+            this::serveUploadPack),
         new Route(
             "POST",
             GitRequests.RECEIVE_PACK_PATH,
@@ -78,8 +92,18 @@ public final class GitEndpoints {
             exchange.openResponse("application/x-git-upload-pack-result"),
             exchange.isSecure(),
             exchange::reserveResponseMemory);
+    // Only the node that listed a view knows its id.
+    if (upstream != null && url instanceof RemoteUrl.Whole) {
+      String target = exchange.getEncodedPath() + "?" + RELAY_PARAMETER + "=true";
+      response.setUpstream(
+          request -> upstream.openBinaryStream(exchange.getCaller(), target, request));
+    }
+    String protocol =
+        exchange.getQuery().getFlag(RELAY_PARAMETER)
+            ? "version=2"
+            : exchange.findHeader(PROTOCOL_HEADER);
     try (InputStream body = openBody(exchange)) {
-      remote.serveUploadPack(url, exchange.findHeader(PROTOCOL_HEADER), body, response);
+      remote.serveUploadPack(url, protocol, body, response);
       GitId commit = response.findSentCommit();
       exchange.getReadRecord().setArguments(commit == null ? List.of() : List.of("git:" + commit));
     } catch (ZipException | EOFException e) {

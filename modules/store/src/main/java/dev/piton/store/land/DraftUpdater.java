@@ -117,6 +117,14 @@ public final class DraftUpdater {
       if (!published.contains(parent) && objects.readChangeset(parent).isDraft()) {
         index.readRow(parent);
       }
+      if (replacement.startsChange()) {
+        fileCount += draft.files().getFileCount();
+        Limits.checkLimit("stack files count", fileCount, 2L * Limits.MAX_CHANGE_FILE_COUNT);
+        draft
+            .files()
+            .iterateFiles(objects::readObject)
+            .forEachRemaining(file -> caller.checkCanDraft(file.path()));
+      }
       ChangesetId predecessor = Lineage.findPredecessor(draft);
       if (predecessor != null
           && index.readChanges(List.of(predecessor, replacement.source())).size() > 1) {
@@ -232,8 +240,10 @@ public final class DraftUpdater {
   }
 
   private boolean mayRestore(Caller caller, ChangeRecord record, DraftUpdate.Publish publish) {
+    DraftIndex.Row top = index.findRow(publish.replacements().getLast().source());
     return record.proposer().equals(caller.subject())
-        && record.id().equals(index.readRow(publish.replacements().getLast().source()).change());
+        && top != null
+        && record.id().equals(top.change());
   }
 
   /** The lock lasts as long as the proposal, which can outlast its request. */

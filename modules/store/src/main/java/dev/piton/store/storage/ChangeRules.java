@@ -137,7 +137,8 @@ public final class ChangeRules {
       if (index.findRow(draft) != null) {
         continue;
       }
-      ChangesetId change = index.readRow(replacement.source()).change();
+      ChangesetId change =
+          replacement.startsChange() ? draft : index.readRow(replacement.source()).change();
       writer.addDraft(draft, objects.readChangeset(draft), change, objects::readObject);
       writer.supersedeOpenDrafts(change, _ -> true);
       ChangesetId previous = newestDrafts.put(change, draft);
