@@ -169,6 +169,8 @@ def land_proposed_draft(draft: str, changes: dict[str, str], projects: list[str]
 def land_change(change, options):
     replaced_draft = None
     while drafts := run_piton("drafts", "--change", change)["drafts"]:
+        if run_piton("show", "--rev", drafts[0]["changeset"])["branch"]:
+            return "for a branch"
         draft = run_piton("rebase", "--not-as-author", "--draft", drafts[0]["changeset"])["changeset"]
         if draft == replaced_draft:
             return "replaced"

@@ -20,7 +20,7 @@ public record StoredObject(ObjectId id, byte[] encoded) {
         encoded.length >= HEADER_BYTES && encoded.length <= MAX_ENCODED_BYTES,
         "an object's encoded length is out of range");
     Decoder.check(
-        readSize(encoded) <= Limits.MAX_OBJECT_BYTES, "an object's stated size exceeds 1 MiB");
+        readSize(encoded, 0) <= Limits.MAX_OBJECT_BYTES, "an object's stated size exceeds 1 MiB");
   }
 
   /**
@@ -43,7 +43,7 @@ public record StoredObject(ObjectId id, byte[] encoded) {
 
   /** Returns the stated uncompressed size, which {@link #decode} verifies. */
   public int getSizeBytes() {
-    return readSize(encoded);
+    return readSize(encoded, 0);
   }
 
   /**
@@ -75,7 +75,27 @@ public record StoredObject(ObjectId id, byte[] encoded) {
     return new StoredObject(decoder.readObjectId(), decoder.readBytes());
   }
 
-  private static int readSize(byte[] encoded) {
-    return (encoded[1] & 0xff) << 16 | (encoded[2] & 0xff) << 8 | (encoded[3] & 0xff);
+  static int readSize(byte[] bytes, int offset) {
+    return (bytes[offset + 1] & 0xff) << 16
+        | (bytes[offset + 2] & 0xff) << 8
+        | (bytes[offset + 3] & 0xff);
+  }
+
+  /**
+   * As {@link #decodeVerified}, from a range of {@code bytes} to the start of {@code content}.
+   * Returns whether it was compressed.
+   */
+  static boolean decodeInto(byte[] bytes, int offset, int end, byte[] content) {
+    int start = offset + HEADER_BYTES;
+    int sizeBytes = readSize(bytes, offset);
+    if (bytes[offset] == CODEC_ZSTD) {
+      Compression.decompress(bytes, start, end - start, content, sizeBytes);
+      return true;
+    }
+    Decoder.check(
+        bytes[offset] == CODEC_NONE && end - start == sizeBytes,
+        "an object has an unknown codec or a wrong size");
+    System.arraycopy(bytes, start, content, 0, sizeBytes);
+    return false;
   }
 }

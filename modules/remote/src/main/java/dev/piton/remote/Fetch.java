@@ -221,7 +221,8 @@ final class Fetch implements Closeable {
     if (request.hasOption("include-tag")) {
       selection.addWantedObjects(namespace.findTags(selection.getCommits()), wants.filter());
     }
-    selection.addCommitContents(selectedCommits, wants.filter(), wants.hint());
+    selection.addCommitContents(
+        selectedCommits, wants.filter(), wants.hint(), response.findUpstream() != null);
     selection.finishSelection();
     return selection;
   }

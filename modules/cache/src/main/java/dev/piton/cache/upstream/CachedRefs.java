@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * request, but never one that started before they arrived. Thread-safe.
  */
 public final class CachedRefs {
-  private static final Duration REQUEST_INTERVAL = Duration.ofMillis(2);
+  private static final Duration REQUEST_INTERVAL = Duration.ofMillis(10);
   private static final int MAX_IN_FLIGHT_COUNT = 32;
 
   private final Upstream upstream;

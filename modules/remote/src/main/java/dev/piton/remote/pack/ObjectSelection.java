@@ -106,9 +106,14 @@ public final class ObjectSelection {
    *
    * @param hint limits each commit to a sparse checkout of these paths, and gives the wanted ones
    *     all of that checkout, whatever the filter
+   * @param chargesAhead whether to charge early for the expected plan, so that one which is far too
+   *     large fails before most of the work
    */
   public void addCommitContents(
-      CommitSelection selection, ObjectFilter filter, @Nullable PathSelection hint) {
+      CommitSelection selection,
+      ObjectFilter filter,
+      @Nullable PathSelection hint,
+      boolean chargesAhead) {
     if (hint != null) {
       selection.listSentWants().stream()
           .map(want -> want.tree().source())
@@ -125,13 +130,26 @@ public final class ObjectSelection {
     }
     Set<CommitNode> completeCommits =
         Set.copyOf(hint == null ? List.of() : selection.listSentWants());
-    for (CommitNode commit : commits) {
+    int firstBatchIndex = -1;
+    long firstBatchBytes = 0;
+    for (int index = 0; index < commits.size(); index++) {
+      CommitNode commit = commits.get(index);
       if (!completeCommits.contains(commit)) {
         addRoot(
             commit, selection.findBase(commit), hint == null ? PathSelection.ALL : hint, filter);
       }
       if (visits.size() == BATCH_COMMIT_COUNT) {
         runVisits();
+        // The first batch has a whole tree, and says nothing of the later ones.
+        long grownBytes = getPlanBytes() - keptBytes;
+        if (firstBatchIndex < 0) {
+          firstBatchIndex = index;
+          firstBatchBytes = grownBytes;
+        } else if (chargesAhead) {
+          long expectedBytes =
+              (grownBytes - firstBatchBytes) * (commits.size() - index) / (index - firstBatchIndex);
+          recordProgress(expectedBytes / 2);
+        }
       }
     }
     runVisits();
@@ -338,17 +356,20 @@ public final class ObjectSelection {
     RequestContext context = RequestContext.getCurrent();
     context.restartDeadline();
     context.checkDeadline();
-    long planCount = (long) treePlans.size() + visits.size() + looseObjects.size();
-    long planBytes =
-        commitBytes
-            + sentIds.getHeapBytes()
-            + expandedIds.getHeapBytes()
-            + PLAN_HEAP_BYTES * planCount
-            + keptBytes
-            + deltas.getHeapBytes();
+    long planBytes = getPlanBytes();
     context.expectResponseBytes(planBytes > LARGE_PLAN_BYTES ? Long.MAX_VALUE : contentBytes);
     context.holdMemory(planBytes + objects.getPrefetchedBytes() + batchBytes);
     progressListener.run();
+  }
+
+  private long getPlanBytes() {
+    long planCount = (long) treePlans.size() + visits.size() + looseObjects.size();
+    return commitBytes
+        + sentIds.getHeapBytes()
+        + expandedIds.getHeapBytes()
+        + PLAN_HEAP_BYTES * planCount
+        + keptBytes
+        + deltas.getHeapBytes();
   }
 
   long getObjectCount() {

@@ -5,8 +5,9 @@ import static java.util.Objects.requireNonNull;
 import dev.piton.api.GitObject;
 import dev.piton.api.Repository;
 import dev.piton.api.RequestContext;
-import dev.piton.api.Walker;
 import dev.piton.api.Want;
+import dev.piton.model.BlobDecoder;
+import dev.piton.model.BlobDecoder.ContentSink;
 import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
 import dev.piton.model.Manifest;
@@ -18,6 +19,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +36,7 @@ public final class PackSender {
   private final Repository repository;
   private final ObjectSelection selection;
   private final PackWriter writer;
+  private final BlobDecoder decoder = new BlobDecoder();
   private final List<BlobId> pendingBlobs = new ArrayList<>();
 
   private PackSender(GitObjects objects, ObjectSelection selection, PackWriter writer) {
@@ -120,7 +123,7 @@ public final class PackSender {
           content.manifest() == null
               ? List.of(content.id())
               : Manifest.decode(repository.readObject(content.manifest())).chunks();
-      fetchBlobs(chunks, (bytes, _) -> writer.write(bytes));
+      fetchBlobs(chunks, (bytes, length, _) -> writer.write(bytes, 0, length));
       writer.endObject();
     }
   }
@@ -129,24 +132,22 @@ public final class PackSender {
     if (!pendingBlobs.isEmpty()) {
       fetchBlobs(
           pendingBlobs,
-          (bytes, isCompressible) -> writer.writeObject(GitType.BLOB, bytes, isCompressible));
+          (bytes, length, isCompressible) -> {
+            // What zstd could not shrink, deflate cannot either.
+            writer.beginObject(GitType.BLOB, length, isCompressible);
+            writer.write(bytes, 0, length);
+            writer.endObject();
+          });
       pendingBlobs.clear();
     }
   }
 
   /** A node verifies what its fetch returns, and Git hashes each object, so this does neither. */
   private void fetchBlobs(List<BlobId> ids, ContentSink sink) {
-    Walker.fetchInOrder(
-        repository,
-        ids.stream().<Want>map(Want.Single::new).toList(),
-        blob -> {
-          try {
-            // What zstd could not shrink, deflate cannot either.
-            sink.writeContent(blob.decodeVerified(), blob.encoded().length < blob.getSizeBytes());
-          } catch (IOException e) {
-            throw new UncheckedIOException(e);
-          }
-        });
+    decoder.decodeBlobs(
+        ids,
+        objects -> repository.fetch(ids.stream().<Want>map(Want.Single::new).toList(), objects),
+        sink);
   }
 
   /** Gets the content of every version of each chain, in order, and holds only the last. */
@@ -161,7 +162,9 @@ public final class PackSender {
     }
 
     @Override
-    public void writeContent(byte[] content, boolean isCompressible) throws IOException {
+    public void acceptContent(byte[] buffer, int length, boolean isCompressible)
+        throws IOException {
+      byte[] content = Arrays.copyOf(buffer, length);
       if (index == chain.size()) {
         chain = chains.next();
         index = 0;
@@ -178,9 +181,5 @@ public final class PackSender {
       base = content;
       index++;
     }
-  }
-
-  private interface ContentSink {
-    void writeContent(byte[] content, boolean isCompressible) throws IOException;
   }
 }

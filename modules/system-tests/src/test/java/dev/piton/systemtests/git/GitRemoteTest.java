@@ -88,7 +88,8 @@ class GitRemoteTest {
     assertThat(readFailure("git -C clone fetch origin " + "1".repeat(40))).contains("not our ref");
     assertThat(readFailure("git ls-remote piton::/git/view/absent")).contains("does not exist");
     assertThat(readFailure("PITON_TOKEN=wrong git ls-remote piton::/git/repo")).contains("piton: ");
-    assertThat(readFailure("git -C clone push piton::/git/repo HEAD:x")).contains("refs/for/main");
+    assertThat(readFailure("git -C clone push piton::/git/repo HEAD:refs/notes/x"))
+        .contains("refs/for/main");
     assertThat(
             readFailure(
                 "curl -fsS -u any:$PITON_TOKEN " + CLUSTER.getFirstHost().url() + "/v1/main"))
@@ -116,6 +117,30 @@ class GitRemoteTest {
                       .formatted(url, draft)))
           .isEqualTo("new");
     }
+  }
+
+  /** The commits alone exceed a quarter of the host's heap. */
+  @Test
+  void hostRelaysAFetchThatItCannotPlan() {
+    HttpApi api = CLUSTER.getApi(CLUSTER.findLeader());
+    String top = api.readTip();
+    for (int index = 0; index < 70; index++) {
+      Map<String, Object> change =
+          Map.of(
+              "base",
+              top,
+              "author",
+              HttpApi.AUTHOR,
+              "message",
+              "m".repeat(1_000_000),
+              "files",
+              List.of(Map.of("path", "relayed", "content", "" + index)));
+      top = api.postJson("/v1/drafts", change).get("changeset").asString();
+    }
+
+    String fetch = "git init -q; git fetch -q --depth 70 piton::/git/repo.git refs/drafts/" + top;
+    assertThat(runScript(fetch + "; git fsck --strict >&2; git rev-list --count FETCH_HEAD"))
+        .isEqualTo("70");
   }
 
   /** Each runner's own Git commands are replayed with the settings of the guide. */

@@ -104,6 +104,16 @@ class MountTest {
   }
 
   @Test
+  void mountOfABranchLandsThere() {
+    cluster.getApi().landFiles("Add a file", Map.of("released/a", "1"));
+    job.runScript("piton branch mounted; piton mount src --rev branch:mounted");
+    job.runScript(
+        "cd src; echo 2 >released/a; piton land -m Fix; cd ..; piton mount other --rev branch:mounted");
+
+    assertThat(job.runScript("cat other/released/a; piton cat released/a")).isEqualTo("2\n1");
+  }
+
+  @Test
   void moveToAnIgnoredPathStopsALandButADeletionBesideACopyDoesNot() {
     cluster
         .getApi()
