@@ -68,12 +68,20 @@ final class Segment {
     return endOffset <= writtenBytes;
   }
 
-  /** Copies the range to {@code output} if the heap or the page cache has all of it. */
-  boolean tryRead(int offset, int length, byte[] output, int outputOffset) {
+  /** Returns false if the file has the range. */
+  private boolean tryReadUnwritten(int offset, int length, byte[] output, int outputOffset) {
     Map.Entry<Integer, byte[]> run =
         offset < writtenBytes ? null : unwrittenRuns.floorEntry(offset);
-    if (run != null && offset + length <= run.getKey() + run.getValue().length) {
-      System.arraycopy(run.getValue(), offset - run.getKey(), output, outputOffset, length);
+    if (run == null || offset + length > run.getKey() + run.getValue().length) {
+      return false;
+    }
+    System.arraycopy(run.getValue(), offset - run.getKey(), output, outputOffset, length);
+    return true;
+  }
+
+  /** Copies the range to {@code output} if the heap or the page cache has all of it. */
+  boolean tryRead(int offset, int length, byte[] output, int outputOffset) {
+    if (tryReadUnwritten(offset, length, output, outputOffset)) {
       return true;
     }
     Handles current = handles.get();
@@ -88,11 +96,15 @@ final class Segment {
   }
 
   /**
-   * Reads a written range, and waits for the disk. An interrupt would close the file for all.
+   * Reads a range that is written or within one run, and waits for the disk. An interrupt would
+   * close the file for all.
    *
    * @return false if the segment is closed
    */
   boolean readBlocking(int offset, int length, byte[] output, int outputOffset) throws IOException {
+    if (tryReadUnwritten(offset, length, output, outputOffset)) {
+      return true;
+    }
     if (!tryAcquire()) {
       return false;
     }

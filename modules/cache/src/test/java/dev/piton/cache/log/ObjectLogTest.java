@@ -169,6 +169,25 @@ class ObjectLogTest {
   }
 
   @Test
+  void batchThatWaitsForTheDeviceAlsoReadsUnwrittenFrames() {
+    StoredObject written;
+    try (ObjectLog log = openLog()) {
+      written = appendBlob(log, 1000);
+    }
+    try (ObjectLog log = openLog()) {
+      StoredObject unwritten = appendBlob(log, 1000);
+      FrameBatch batch = new FrameBatch();
+      assertThat(log.addToBatch(LogKey.ofObject(written.id()), batch)).isTrue();
+      assertThat(log.addToBatch(LogKey.ofObject(unwritten.id()), batch)).isTrue();
+
+      assertThat(log.readBatch(batch, _ -> {}))
+          .isEqualTo(Run.ofObjects(List.of(written, unwritten)).bytes);
+      assertThat(batch.hasWaitedForDevice()).isTrue();
+      assertThat(log.takeLoss()).isFalse();
+    }
+  }
+
+  @Test
   void entryThatNamesAnotherObjectsFrameIsAMiss() {
     try (ObjectLog log = openLog()) {
       StoredObject object = appendBlob(log, 1000);
