@@ -1,6 +1,7 @@
 package dev.piton.mount;
 
 import dev.piton.api.Want;
+import dev.piton.model.PathHash;
 import dev.piton.model.PathSelection;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.Tree;
@@ -21,10 +22,11 @@ final class FetchBatch {
   /** Fetching more for one cause could evict the first objects before the job reads them. */
   private static final long MAX_TOTAL_BYTES = 1 << 30;
 
-  record Item(RepositoryPath path, TreeValue value) {}
+  record Item(RepositoryPath path, PathHash pathHash, TreeValue value) {}
 
   final List<Want> wants = new ArrayList<>();
   final List<RepositoryPath> paths = new ArrayList<>();
+  final List<PathHash> pathHashes = new ArrayList<>();
   private long costBytes;
   private int pathBytes;
 
@@ -38,7 +40,7 @@ final class FetchBatch {
       long costBytes = Prefetcher.estimateCost(item.value());
       if (item.value() instanceof TreeValue.Directory directory && costBytes > MAX_COST_BYTES) {
         for (Tree.Member member : trees.readTree(directory.id()).members().reversed()) {
-          pending.addFirst(createItem(item.path(), member));
+          pending.addFirst(createItem(item, member));
         }
       } else {
         totalBytes += Math.min(costBytes, MAX_COST_BYTES);
@@ -54,11 +56,18 @@ final class FetchBatch {
   }
 
   /** A shard has no path, so it counts as too large and is divided into its entries. */
-  private static Item createItem(RepositoryPath parent, Tree.Member member) {
+  private static Item createItem(Item parent, Tree.Member member) {
     return switch (member) {
-      case Tree.Entry entry -> new Item(parent.resolve(entry.name()), entry.value());
+      case Tree.Entry entry ->
+          new Item(
+              parent.path().resolve(entry.name()),
+              parent.pathHash().resolveChild(entry.name()),
+              entry.value());
       case Tree.Shard shard ->
-          new Item(parent, new TreeValue.Directory(shard.value().id(), 0, MAX_COST_BYTES + 1));
+          new Item(
+              parent.path(),
+              parent.pathHash(),
+              new TreeValue.Directory(shard.value().id(), 0, MAX_COST_BYTES + 1));
     };
   }
 
@@ -71,6 +80,7 @@ final class FetchBatch {
       case TreeValue.Submodule _ -> {}
     }
     paths.add(item.path());
+    pathHashes.add(item.pathHash());
     costBytes += itemBytes;
     pathBytes += item.path().toBytes().length + 1;
     return costBytes >= MAX_COST_BYTES || pathBytes >= HelperConnection.MAX_DATA_BYTES / 2;

@@ -26,8 +26,8 @@ final class LayerPlanner {
   /** {@link #RADIX} to the power of the deltas in one mount. */
   private static final int CHANGESETS_PER_BASE = 256;
 
-  /** A changeset that is further from every other becomes a base. */
-  private static final long MAX_SEQUENCE_DISTANCE = 1000;
+  /** A typical changeset then changes 3% of the directories in {@link #computeMaxDistance}. */
+  private static final long FILES_PER_DELTA_CHANGESET = 4000;
 
   private static final int MAX_RETAINED_COUNT = 24;
 
@@ -35,7 +35,11 @@ final class LayerPlanner {
    * @param number 0 for a base
    * @param sequence for a draft, that of the layer that it follows
    */
-  private record Layer(View view, @Nullable Layer below, int number, long sequence) {}
+  private record Layer(View view, @Nullable Layer below, int number, long sequence) {
+    long getBaseSequence() {
+      return below == null ? sequence : below.getBaseSequence();
+    }
+  }
 
   private final Consumer<View> evictionListener;
 
@@ -47,12 +51,20 @@ final class LayerPlanner {
     this.evictionListener = evictionListener;
   }
 
-  /** Returns the views from the top layer down. */
-  synchronized List<View> planLayers(Changeset changeset) {
+  /**
+   * Returns the number of changesets beyond which a delta costs more than a new base. The kernel
+   * lists a changed directory in each layer, and the host must fetch each of those versions.
+   */
+  static long computeMaxDistance(long fileCount) {
+    return Math.clamp(fileCount / FILES_PER_DELTA_CHANGESET, 16, 1000);
+  }
+
+  /** Returns the views from the top layer down. The base is within {@code maxDistance}. */
+  synchronized List<View> planLayers(Changeset changeset, long maxDistance) {
     Layer top = layers.get(changeset.root());
     List<View> views = new ArrayList<>();
     // A layer is used after those above it, and so outlives them.
-    for (Layer layer = top != null ? top : createLayer(changeset);
+    for (Layer layer = top != null ? top : createLayer(changeset, maxDistance);
         layer != null;
         layer = layer.below()) {
       views.add(layer.view());
@@ -64,9 +76,9 @@ final class LayerPlanner {
     return views;
   }
 
-  private Layer createLayer(Changeset changeset) {
+  private Layer createLayer(Changeset changeset, long maxDistance) {
     Long ownSequence = changeset.sequence();
-    Layer previous = findNearestLayer(ownSequence);
+    Layer previous = findNearestLayer(ownSequence, maxDistance);
     long sequence = ownSequence != null ? ownSequence : previous != null ? previous.sequence() : 0;
     if (previous == null || previous.number() + 1 == CHANGESETS_PER_BASE) {
       return new Layer(new View(changeset.root(), null), null, 0, sequence);
@@ -84,10 +96,13 @@ final class LayerPlanner {
   }
 
   /** A draft has no sequence, and is most likely near the newest changeset. */
-  private @Nullable Layer findNearestLayer(@Nullable Long sequence) {
+  private @Nullable Layer findNearestLayer(@Nullable Long sequence, long maxDistance) {
     Layer nearest = null;
-    long minDistance = sequence == null ? Long.MAX_VALUE : MAX_SEQUENCE_DISTANCE + 1;
+    long minDistance = Long.MAX_VALUE;
     for (Layer layer : layers.values()) {
+      if (sequence != null && Math.abs(sequence - layer.getBaseSequence()) > maxDistance) {
+        continue;
+      }
       long distance = sequence == null ? -layer.sequence() : Math.abs(sequence - layer.sequence());
       // Among equals, a landed changeset has a lower number than the drafts that follow it.
       if (distance < minDistance

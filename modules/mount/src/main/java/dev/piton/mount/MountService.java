@@ -39,6 +39,9 @@ public final class MountService {
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(11);
 
+  /** Without a spare core, reading ahead only adds the files that the job would have skipped. */
+  private static final boolean READS_AHEAD = Runtime.getRuntime().availableProcessors() > 2;
+
   private final Path dataDirectory;
   private final Path helperProgram;
   private final Path helperSocket;
@@ -84,8 +87,10 @@ public final class MountService {
       Changeset changeset,
       Map<RepositoryPath, TreeValue> expectedValues,
       byte[] workspaceState) {
-    List<View> layers = planner.planLayers(changeset);
-    getSource().prefetcher().startDifferenceFetch(changeset.root());
+    long maxDistance =
+        LayerPlanner.computeMaxDistance(getSource().files().countFiles(changeset.root()));
+    List<View> layers = planner.planLayers(changeset, maxDistance);
+    getSource().prefetcher().startDifferenceFetch(changeset, maxDistance);
     HelperConnection.Reply reply = callHelper(HelperConnection.MOUNT, job, layers, workspaceState);
     FuseSession current = session;
     if (current != null && !expectedValues.isEmpty()) {
@@ -94,7 +99,7 @@ public final class MountService {
           .startPathFetch(
               expectedValues,
               List.of(current, layers.getLast()),
-              paths -> readAhead(layers, paths));
+              READS_AHEAD ? paths -> readAhead(layers, paths) : _ -> {});
     }
     return !reply.isResumed();
   }

@@ -2,11 +2,14 @@ package dev.piton.mount;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.piton.api.Deadline;
 import dev.piton.api.ObjectSource;
 import dev.piton.api.Want;
 import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
+import dev.piton.model.Changeset;
 import dev.piton.model.Manifest;
+import dev.piton.model.PathHash;
 import dev.piton.model.PathSelection;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
@@ -18,6 +21,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -43,10 +48,14 @@ final class Prefetcher {
 
   private static final long MAX_SIBLING_BYTES = 64 << 10;
   private static final int CHUNK_READAHEAD_COUNT = 8;
-  private static final int THREAD_COUNT = 4;
+  private static final int THREAD_COUNT =
+      Math.clamp(Runtime.getRuntime().availableProcessors(), 1, 4);
   private static final int MAX_QUEUED_COUNT = 4096;
   private static final int MAX_TRACKED_COUNT = 16_384;
   private static final Duration RETENTION = Duration.ofMinutes(5);
+
+  /** After this, a miss loads its own object, so a stalled batch delays no other. */
+  private static final Duration MAX_JOIN_TIME = Duration.ofSeconds(1);
 
   private final ObjectSource objects;
   private final Executor executor = createExecutor();
@@ -54,10 +63,13 @@ final class Prefetcher {
   private final Cache<TreeId, Long> credits = createCache();
 
   private final Cache<TreeId, Boolean> seenRoots = createCache();
-  private final AtomicReference<@Nullable TreeId> lastRoot = new AtomicReference<>();
+  private final AtomicReference<@Nullable Changeset> lastChangeset = new AtomicReference<>();
 
   /** The trees, chunks and paths that were fetched lately, or will be soon. */
   private final Cache<Object, Boolean> claims = createCache();
+
+  /** The batch that will bring each path. */
+  private final Cache<PathHash, FutureTask<Boolean>> pendingFetches = createCache();
 
   Prefetcher(ObjectSource objects) {
     this.objects = objects;
@@ -92,32 +104,54 @@ final class Prefetcher {
   /**
    * Starts to fetch {@code values} in their order, and passes the paths of each batch that has
    * arrived to {@code listener}. A path that was fetched lately for an equal {@code scope} is left
-   * out.
+   * out. Returns the thread that queues the batches.
    */
-  void startPathFetch(
+  Thread startPathFetch(
       Map<RepositoryPath, TreeValue> values,
       Object scope,
       Consumer<List<RepositoryPath>> listener) {
     List<FetchBatch.Item> items = new ArrayList<>();
-    values.forEach((path, value) -> items.add(new FetchBatch.Item(path, value)));
-    startBatches(items, item -> tryClaim(List.of(scope, item.path())), listener);
+    values.forEach((path, value) -> items.add(new FetchBatch.Item(path, PathHash.of(path), value)));
+    return startBatches(items, item -> tryClaim(List.of(scope, item.path())), listener);
   }
 
-  private void startBatches(
+  private Thread startBatches(
       List<FetchBatch.Item> items,
       Predicate<FetchBatch.Item> claim,
       Consumer<List<RepositoryPath>> listener) {
-    startTask(() ->
-        FetchBatch.splitItems(
-            objects,
-            items,
-            claim,
-            batch ->
-                executor.execute(() -> {
-                  if (fetchWants(batch.wants)) {
-                    listener.accept(batch.paths);
-                  }
-                })));
+    return startTask(
+        () -> FetchBatch.splitItems(objects, items, claim, batch -> queueBatch(batch, listener)));
+  }
+
+  private void queueBatch(FetchBatch batch, Consumer<List<RepositoryPath>> listener) {
+    FutureTask<Boolean> fetch = new FutureTask<>(() -> fetchWants(batch.wants));
+    batch.pathHashes.forEach(path -> pendingFetches.put(path, fetch));
+    executor.execute(() -> {
+      fetch.run();
+      boolean isLoaded = awaitFetch(fetch);
+      batch.pathHashes.forEach(path -> pendingFetches.asMap().remove(path, fetch));
+      if (isLoaded) {
+        listener.accept(batch.paths);
+      }
+    });
+  }
+
+  private static boolean awaitFetch(FutureTask<Boolean> fetch) {
+    return Deadline.after(MAX_JOIN_TIME).awaitCompletion(fetch)
+        && fetch.state() == Future.State.SUCCESS
+        && fetch.resultNow();
+  }
+
+  /** Runs the queued batch that has {@code node} now, or waits for it if it runs already. */
+  private boolean joinPendingFetch(NodeTable nodes, Node node) {
+    for (Node above = node; above != null; above = nodes.findNode(above.parentId())) {
+      FutureTask<Boolean> fetch = pendingFetches.getIfPresent(above.path());
+      if (fetch != null && !fetch.isDone()) {
+        Thread.startVirtualThread(fetch);
+        return awaitFetch(fetch);
+      }
+    }
+    return false;
   }
 
   void recordRead(Node node) {
@@ -125,21 +159,32 @@ final class Prefetcher {
   }
 
   /**
-   * Starts to fetch what {@code root} has changed, since the last new one, of what jobs have read.
+   * Starts to fetch what {@code changeset} has changed, since the last new one, of what jobs have
+   * read. Beyond {@code maxDistance} changesets that is more than one job needs.
    */
-  void startDifferenceFetch(TreeId root) {
+  void startDifferenceFetch(Changeset changeset, long maxDistance) {
+    TreeId root = changeset.root();
     if (seenRoots.asMap().putIfAbsent(root, true) == null) {
-      TreeId earlierRoot = lastRoot.getAndSet(root);
-      if (earlierRoot != null) {
-        startTask(() -> history.fetchDifferences(objects, root, earlierRoot));
+      Changeset earlier = lastChangeset.getAndSet(changeset);
+      if (earlier != null && measureDistance(changeset, earlier) <= maxDistance) {
+        startTask(() -> history.fetchDifferences(objects, root, earlier.root()));
       }
     }
+  }
+
+  /** A draft has no sequence, and is most likely near the newest changeset. */
+  private static long measureDistance(Changeset first, Changeset second) {
+    Long firstSequence = first.sequence();
+    Long secondSequence = second.sequence();
+    return firstSequence == null || secondSequence == null
+        ? 0
+        : Math.abs(firstSequence - secondSequence);
   }
 
   /** Precedes a request that missed the cache. It waits only for what fits one round trip. */
   void fetchAround(NodeTable nodes, FuseRequest request) {
     Node node = nodes.findNode(request.nodeId());
-    if (node == null) {
+    if (node == null || joinPendingFetch(nodes, node)) {
       return;
     }
     Node directory = node.isDirectory() ? node : nodes.findNode(node.parentId());
@@ -161,7 +206,7 @@ final class Prefetcher {
       }
       TreeValue value = new TreeValue.Directory(covered.getTree(), 0, covered.sizeBytes());
       startBatches(
-          List.of(new FetchBatch.Item(RepositoryPath.ROOT, value)),
+          List.of(new FetchBatch.Item(RepositoryPath.ROOT, covered.path(), value)),
           item ->
               item.value().equals(value)
                   || !(item.value() instanceof TreeValue.Directory part)
@@ -211,8 +256,8 @@ final class Prefetcher {
   }
 
   /** For a short task, which must not wait behind the batches. */
-  private void startTask(Runnable task) {
-    Thread.startVirtualThread(() -> tryRun(task));
+  private Thread startTask(Runnable task) {
+    return Thread.startVirtualThread(() -> tryRun(task));
   }
 
   private boolean tryRun(Runnable task) {

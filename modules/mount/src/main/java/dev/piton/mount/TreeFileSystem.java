@@ -113,6 +113,10 @@ final class TreeFileSystem {
                 && hasShard(readTree(candidate.value().id()), shard)));
   }
 
+  long countFiles(TreeId root) {
+    return readTree(root).toDirectory(root).fileCount();
+  }
+
   private Tree readTree(@Nullable TreeId id) {
     return id == null || id.equals(Tree.EMPTY_ID) ? Tree.EMPTY : objects.readTree(id);
   }

@@ -7,6 +7,7 @@ import dev.piton.model.Changeset;
 import dev.piton.model.Digest;
 import dev.piton.model.FileList;
 import dev.piton.model.TreeId;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
@@ -18,6 +19,8 @@ class LayerPlannerTest {
   private final Set<View> cachedViews = new HashSet<>();
   private final LayerPlanner planner = new LayerPlanner(cachedViews::remove);
 
+  private long fileCount = 3_000_000;
+
   private List<View> planAndCheck(@Nullable Long sequence, String content) {
     TreeId root = new TreeId(Digest.compute(content.getBytes(UTF_8)));
     List<View> views =
@@ -27,7 +30,8 @@ class LayerPlannerTest {
                 sequence,
                 root,
                 Changeset.GENESIS.description(),
-                FileList.EMPTY));
+                FileList.EMPTY),
+            LayerPlanner.computeMaxDistance(fileCount));
     assertThat(views).hasSizeBetween(1, LayerPlanner.MAX_LAYER_COUNT).doesNotHaveDuplicates();
     assertThat(views.getFirst().tree()).isEqualTo(root);
     for (int index = 0; index < views.size(); index++) {
@@ -47,6 +51,16 @@ class LayerPlannerTest {
       bases.add(planAndCheck(sequence, "landed" + sequence).getLast());
     }
     assertThat(bases).hasSize(4);
+  }
+
+  @Test
+  void baseIsReplacedOnceManyDirectoriesHaveChanged() {
+    fileCount = 300_000;
+    List<Integer> layerCounts = new ArrayList<>();
+    for (long sequence = 0; sequence <= 200; sequence += 50) {
+      layerCounts.add(planAndCheck(sequence, "landed" + sequence).size());
+    }
+    assertThat(layerCounts).containsExactly(1, 2, 1, 2, 1);
   }
 
   @Test

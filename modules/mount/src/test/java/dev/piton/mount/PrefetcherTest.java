@@ -1,0 +1,73 @@
+package dev.piton.mount;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piton.api.Want;
+import dev.piton.model.Digest;
+import dev.piton.model.PathHash;
+import dev.piton.model.PathSelection;
+import dev.piton.model.RepositoryPath;
+import dev.piton.model.TreeId;
+import dev.piton.model.TreeValue;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.Test;
+
+class PrefetcherTest {
+  private static final long BATCH_BYTES = 8 << 20;
+
+  private static TreeId createTreeId(String name) {
+    return new TreeId(Digest.compute(name.getBytes(UTF_8)));
+  }
+
+  private static long addDirectory(NodeTable nodes, String path, long parentId) {
+    return nodes.acquireNode(
+        new Node(
+            Node.Type.DIRECTORY,
+            PathHash.of(RepositoryPath.of(path)),
+            createTreeId(path).digest(),
+            null,
+            BATCH_BYTES,
+            parentId));
+  }
+
+  @Test
+  void missRunsTheQueuedBatchThatHasIt() throws IOException, InterruptedException {
+    Want queuedWalk = new Want.Walk(createTreeId("d5"), PathSelection.ALL, Want.Depth.CONTENT);
+    Map<RepositoryPath, TreeValue> values = new LinkedHashMap<>();
+    for (int index = 0; index < 6; index++) {
+      values.put(
+          RepositoryPath.of("d" + index),
+          new TreeValue.Directory(createTreeId("d" + index), 0, BATCH_BYTES));
+    }
+    NodeTable nodes = new NodeTable(Arena.ofAuto().allocate(1 << 20, Long.BYTES));
+    long nodeId = addDirectory(nodes, "d5/child", addDirectory(nodes, "d5", Node.ROOT_ID));
+    CompletableFuture<Void> end = new CompletableFuture<>();
+    BlockingQueue<List<Want>> finishedFetches = new LinkedBlockingQueue<>();
+    Prefetcher prefetcher =
+        new Prefetcher((wants, _) -> {
+          // The earlier batches occupy every thread.
+          if (!wants.contains(queuedWalk)) {
+            end.join();
+          }
+          finishedFetches.add(wants);
+        });
+    try {
+      prefetcher.startPathFetch(values, "scope", _ -> {}).join();
+      prefetcher.fetchAround(
+          nodes, new FuseRequest(FuseRequest.LOOKUP, 1, nodeId, 1, ByteBuffer.allocate(1)));
+
+      assertThat(finishedFetches.take()).containsExactly(queuedWalk);
+    } finally {
+      end.complete(null);
+    }
+  }
+}
