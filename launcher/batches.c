@@ -9,9 +9,11 @@
 #include <fcntl.h>
 #include <pthread.h>
 #include <sched.h>
+#include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 enum {
@@ -48,7 +50,7 @@ struct batch {
   bool is_done;
 };
 
-/* The destination's cursor, and that of a link's source. */
+/* The destination's cursor, and that of a link's or a move's source. */
 static _Thread_local struct cursor cursors[2];
 
 static struct batch *open_batch;
@@ -106,18 +108,34 @@ static int move_cursor(struct cursor *cursor, uint16_t handle, const char *path,
   return directory;
 }
 
+/* Returns the last component of path, and stores the length of the path of its parent. */
+static const char *split_path(const char *path, size_t *parent_length) {
+  const char *separator = strrchr(path, '/');
+  *parent_length = separator == NULL ? 0 : (size_t)(separator - path);
+  return separator == NULL ? path : separator + 1;
+}
+
+/* The data is the source's path below the other handle. */
+static int move_file(const struct operation *operation, int directory, const char *name) {
+  size_t parent_length;
+  const char *source_name = split_path(operation->data, &parent_length);
+  if (!is_legal_name(source_name)) return -EPERM;
+  int source = move_cursor(&cursors[1], operation->header.other_handle, operation->data, parent_length, false);
+  if (source < 0) return source;
+  return syscall(SYS_renameat2, source, source_name, directory, name, RENAME_NOREPLACE) == 0 ? 0 : -errno;
+}
+
 static int perform_batched(const struct operation *operation, struct buffer *reply) {
   struct operation_header header = operation->header;
-  const char *path = operation->name, *separator = strrchr(path, '/');
-  const char *name = separator == NULL ? path : separator + 1;
-  size_t parent_length = separator == NULL ? 0 : (size_t)(separator - path);
+  size_t parent_length;
+  const char *path = operation->name, *name = split_path(path, &parent_length);
   bool creates = header.code == WRITE_FILE || header.code == CREATE_SYMLINK || header.code == CREATE_DIRECTORY ||
                  header.code == LINK_FILE;
   bool reads_directory = header.code == LIST_STATUSES || header.code == READ_STATUS || header.code == READ_ATTRIBUTES ||
                          header.code == COMPARE_DIRECTORY;
   if (has_deferred_failure()) return -ECANCELED;
   if (!(creates || reads_directory || header.code == READ_FILE || header.code == READ_SYMLINK ||
-        header.code == REMOVE_FILE) ||
+        header.code == REMOVE_FILE || header.code == MOVE_FILE) ||
       !(is_legal_name(name) || (reads_directory && path[0] == '\0'))) {
     return -EPERM;
   }
@@ -125,7 +143,8 @@ static int perform_batched(const struct operation *operation, struct buffer *rep
   if (source < 0) return source;
   int directory = move_cursor(&cursors[0], header.handle, path, parent_length, creates);
   if (directory < 0) return directory;
-  if (!reads_directory) return run_file_operation(directory, name, source, operation, reply);
+  if (header.code == MOVE_FILE) return move_file(operation, directory, name);
+  if (!reads_directory || header.code == READ_STATUS) return run_file_operation(directory, name, source, operation, reply);
 
   int child = openat(directory, path[0] == '\0' ? "." : name, O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC);
   if (child < 0) return -errno;

@@ -50,6 +50,7 @@ enum operation_code {
   LINK_FILE,
   LIST_STATUSES,
   COMPARE_DIRECTORY,
+  MOVE_FILE,
 };
 
 enum { FLAG_REPLY = 1, FLAG_IGNORE_FAILURE = 2, FLAG_BATCH = 4 };

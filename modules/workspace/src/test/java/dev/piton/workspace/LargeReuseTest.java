@@ -70,7 +70,7 @@ class LargeReuseTest extends WorkspaceFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
   void resultIsTheChangesetWhateverHappenedToTheWorkspaceAndItsSpare(int seed) throws IOException {
     Random random = new Random(seed);
     landScatteredEdits("first");
@@ -81,7 +81,9 @@ class LargeReuseTest extends WorkspaceFixture {
         String path = getPath(200 + random.nextInt(FILE_COUNT - 200));
         String directory = path.substring(0, path.lastIndexOf('/'));
         files.keySet().removeIf(other -> other.startsWith(path + "/") || other.equals(path));
-        switch (random.nextInt(4)) {
+        switch (random.nextInt(6)) {
+          case 3 -> files.put(directory + "/" + random.nextInt(10) + "-added", "file:" + round);
+          case 4 -> files.keySet().removeIf(other -> other.startsWith(directory + "/") && !directory.startsWith("t0"));
           case 0 -> files.put(path, "executable:" + round);
           case 1 -> files.put(path + "/new/below", "file:" + round);
           case 2 -> files.put(directory + "-new/a", "symlink:" + round);
@@ -136,6 +138,36 @@ class LargeReuseTest extends WorkspaceFixture {
     checkOutMain(false, observeCalls(call -> linkCount.addAndGet(call == Call.LINKAT ? 1 : 0)));
 
     assertThat(linkCount.get()).isBetween(2, 10);
+  }
+
+  /** The workspace takes one status for each file, and its spare none. */
+  @Test
+  void laterCheckoutsReadEachFilesStatusOnce() throws IOException {
+    AtomicInteger statusCount = new AtomicInteger();
+    for (int round = 0; round < 3; round++) {
+      waitForClockTick(getRoot().resolve(".piton/index"));
+      landScatteredEdits("round" + round);
+      statusCount.set(0);
+      checkOutMain(false, observeCalls(call -> statusCount.addAndGet(call == Call.STATX ? 1 : 0)));
+    }
+
+    assertThat(statusCount.get()).isLessThan(3 * FILE_COUNT / 2);
+  }
+
+  @Test
+  void spareFollowsAFileThatAnotherCommandFoundReplaced() throws IOException {
+    landScatteredEdits("first");
+    checkOutMain(false, SystemCalls.getNative());
+    deleteFile(getPath(104));
+    writeFile(getPath(104), "104");
+    waitForClockTick(getRoot().resolve(getPath(104)));
+    assertThat(listChanges()).isEmpty();
+    landScatteredEdits("second");
+
+    checkOutMain(false, SystemCalls.getNative());
+
+    assertThat(Files.isSameFile(getRoot().resolve(getPath(104)), findSpare().resolve(getPath(104))))
+        .isTrue();
   }
 
   @Test

@@ -208,7 +208,7 @@ public final class Checkout {
           transaction.commitDiscardingAll();
           workspace.checkRemovals();
         } else {
-          transaction.recordIntent(false, _ -> {});
+          transaction.recordIntent(false, false, _ -> {});
           if (request.isInPlace()
               || !new SubstituteRoot(workspace, transaction).tryPublishAll(parent, name)) {
             transaction.applyIntent();

@@ -1,5 +1,8 @@
 package dev.piton.workspace.checkout;
 
+import dev.piton.workspace.state.FileStatuses;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.model.FileMode;
@@ -51,48 +54,100 @@ final class FileLinks {
   }
 
   /**
+   * Adds to {@code output} those of {@code entries} that are files in {@code staging}, as {@link
+   * IndexEntry#withContentStatus} identifies them. Returns a time after their last modification.
+   */
+  static long identifyFiles(
+      LockedWorkspace workspace, Directory staging, EntrySpool entries, EntrySpool output) {
+    if (entries.getCount() == 0) {
+      return Long.MIN_VALUE;
+    }
+    long clockNanos = workspace.readClockNanos();
+    visitStatuses(staging, entries, (entry, status) -> output.appendEntry(entry.withContentStatus(status)));
+    return workspace.awaitClockAfter(clockNanos);
+  }
+
+  private static void visitStatuses(
+      Directory root, Iterable<IndexEntry> entries, BiConsumer<IndexEntry, FileStatus> visitor) {
+    EntrySpool.forEachBatch(
+        entries,
+        batch -> {
+          Map<RepositoryPath, FileStatus> statuses =
+              FileStatuses.readAll(root, batch.stream().map(IndexEntry::path).toList());
+          for (IndexEntry entry : batch) {
+            FileStatus status = statuses.get(entry.path());
+            if (status != null && !status.isDirectory()) {
+              visitor.accept(entry, status);
+            }
+          }
+        });
+  }
+
+  /**
    * Adding and removing a link changes a file's status, so its fingerprint is taken again. {@code
    * entries} are from a scan that began at {@code startNanos}.
    */
   static void refreshFingerprints(
       LockedWorkspace published, Iterator<IndexEntry> entries, long startNanos) {
-    try {
-      rewriteIndex(published, entries, startNanos);
-    } catch (SystemCallException | PitonException _) {
-      // The checkout is complete. Without the fingerprints, the next command hashes those files.
+    if (entries.hasNext()) {
+      rewriteIndex(
+          published,
+          startNanos,
+          visitor ->
+              TreeListing.visitFiles(
+                  published.getRoot(),
+                  published.getExecutableBit(),
+                  entries,
+                  file -> {
+                    FileStatus status = file.getStatus();
+                    if (status != null && file.isUnchanged() && !file.getEntry().version().isSubtree()) {
+                      visitor.accept(file.getEntry(), status);
+                    }
+                  }));
     }
   }
 
-  private static void rewriteIndex(
-      LockedWorkspace published, Iterator<IndexEntry> entries, long startNanos) {
-    if (!entries.hasNext()) {
-      return;
+  /** As above, for the results of {@link #identifyFiles} after their rename. */
+  static void refreshScatteredFingerprints(
+      LockedWorkspace published, EntrySpool entries, long clockNanos) {
+    if (entries.getCount() > 0) {
+      rewriteIndex(
+          published,
+          clockNanos,
+          visitor ->
+              visitStatuses(
+                  published.getRoot(),
+                  entries,
+                  (entry, status) -> {
+                    if (entry.withContentStatus(status).equals(entry)) {
+                      visitor.accept(entry, status);
+                    }
+                  }));
     }
-    WorkspaceState state = requireNonNull(published.recoverState());
-    try (IndexReader index =
-        new IndexReader(published.getMetadata(), Layout.INDEX, state.generation())) {
-      published.replaceIndex(
-          state,
-          writer -> {
-            TreeListing.visitFiles(
-                published.getRoot(),
-                published.getExecutableBit(),
-                entries,
-                file -> {
-                  if (file.getEntry().version().isSubtree()) {
-                    return;
-                  }
-                  IndexEntry entry =
-                      requireNonNull(index.copyEntriesBefore(file.getEntry().path(), writer));
-                  FileStatus status = file.getStatus();
-                  // Any later write moves the modification time, since that precedes the scan.
-                  writer.appendEntry(
-                      status != null && file.isUnchanged() && status.modifiedNanos() < startNanos
-                          ? entry.withStatus(status, Long.MAX_VALUE)
-                          : entry);
-                });
-            index.copyEntries(new StatusUpdates(), writer);
-          });
+  }
+
+  /** {@code files} passes each unchanged file to its argument, in order. */
+  private static void rewriteIndex(
+      LockedWorkspace published, long clockNanos, Consumer<BiConsumer<IndexEntry, FileStatus>> files) {
+    try {
+      WorkspaceState state = requireNonNull(published.recoverState());
+      try (IndexReader index = published.reopenIndex(state)) {
+        published.replaceIndex(
+            state,
+            writer -> {
+              files.accept((file, status) -> {
+                IndexEntry entry = requireNonNull(index.copyEntriesBefore(file.path(), writer));
+                // Any later write moves a modification time that precedes the clock.
+                writer.appendEntry(
+                    status.modifiedNanos() < clockNanos
+                        ? entry.withStatus(status, Long.MAX_VALUE)
+                        : entry);
+              });
+              index.copyEntries(new StatusUpdates(), writer);
+            });
+      }
+    } catch (SystemCallException | PitonException _) {
+      // The checkout is complete. Without the fingerprints, the next command hashes those files.
     }
   }
 }

@@ -1,5 +1,10 @@
 package dev.piton.workspace.checkout;
 
+import dev.piton.workspace.state.Layout;
+import dev.piton.model.PitonException;
+import dev.piton.workspace.files.SystemCallException;
+import dev.piton.workspace.files.FilePipeline;
+import java.util.function.Predicate;
 import dev.piton.api.Repository;
 import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.files.FileStatus;
@@ -48,6 +53,8 @@ final class ReusePlan implements AutoCloseable {
 
   private final LockedWorkspace workspace;
   private final List<RepositoryPath> mountPoints = new ArrayList<>();
+  private Predicate<RepositoryPath> listedDirectories = _ -> true;
+  private boolean hasForeignDirectory;
 
   /** The deepest path at or above every change. */
   private @Nullable RepositoryPath changedPath;
@@ -64,18 +71,23 @@ final class ReusePlan implements AutoCloseable {
   }
 
   /** Fills the lists. {@code clockNanos} is the file system's time before this scan. */
-  TreeListing compareFiles(Iterator<IndexEntry> oldEntries, long clockNanos) {
+  TreeListing compareFiles(Iterator<IndexEntry> oldEntries, Predicate<RepositoryPath> isListed, long clockNanos) {
+    listedDirectories = isListed;
+    int userId = workspace.getRoot().getEffectiveUserId();
     EntryCursor newEntries = new EntryCursor(target.getEntries());
     TreeListing listing =
         TreeListing.scanFiles(
             workspace.getRoot(),
             workspace.getExecutableBit(),
             oldEntries,
+            isListed,
             file -> planFile(file, newEntries, clockNanos),
             (path, status) -> {
               directories.appendEntry(new IndexEntry(path, FileVersion.SUBMODULE));
               recordMountPoint(path, status);
+              hasForeignDirectory |= status.ownerId() != userId;
             });
+    hasForeignDirectory |= workspace.getRoot().getStatus().ownerId() != userId;
     newEntries.forEachRemaining(entry -> addChange(incoming, entry));
     return listing;
   }
@@ -176,6 +188,26 @@ final class ReusePlan implements AutoCloseable {
         .noneMatch(entry -> entry.version().isSubtree());
   }
 
+  /** Returns whether the user owns every directory of the plan, and none of its paths is a mount point. */
+  boolean isWritable() {
+    if (hasForeignDirectory || !mountPoints.isEmpty()) {
+      return false;
+    }
+    // Before Linux 5.8 a status shows no mount, but a read-only one rejects this removal.
+    try (FilePipeline pipeline = workspace.getRoot().openPipeline()) {
+      directories.forEach(entry -> pipeline.removeFile(entry.path().resolve(Layout.PROBE)));
+      pipeline.flush();
+      return true;
+    } catch (SystemCallException | PitonException _) {
+      return false;
+    }
+  }
+
+  /** Returns whether the lists have an entry for each child of {@code directory}. */
+  boolean isListed(RepositoryPath directory) {
+    return listedDirectories.test(directory);
+  }
+
   List<RepositoryPath> getMountPoints() {
     return mountPoints;
   }
@@ -196,6 +228,7 @@ final class ReusePlan implements AutoCloseable {
   public void close() {
     editedPaths.clear();
     mountPoints.clear();
+    hasForeignDirectory = false;
     changedPath = null;
     target.close();
     Stream.of(kept, outgoing, incoming, linked, present, directories).forEach(EntrySpool::close);

@@ -1,5 +1,7 @@
 package dev.piton.workspace.checkout;
 
+import dev.piton.workspace.state.IndexSummary;
+import java.util.TreeSet;
 import dev.piton.api.Repository;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
@@ -20,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The directories that the plan of a large workspace lists file by file: those that differ from the
- * index on disk or in the new changeset. Each other one is a single entry. Not thread-safe.
+ * index on disk. Elsewhere it has only the files that the new changeset changes. Not thread-safe.
  */
 final class ReuseScope {
   /**
@@ -88,7 +90,7 @@ final class ReuseScope {
     }
     for (TreeDiff.Difference difference : differences) {
       MemoryCharge.addFile(difference.path());
-      dirty.addDirectory(difference.path().getParent());
+      dirty.addTree(difference.path().getParent());
     }
     return new ReuseScope(workspace, state, base, dirty, differences);
   }
@@ -108,6 +110,16 @@ final class ReuseScope {
     }
   }
 
+  private boolean isExpanded(RepositoryPath directory) {
+    return expandedSubtrees.stream()
+        .anyMatch(subtree -> directory.isWithin(subtree) || subtree.isBelow(directory));
+  }
+
+  /** Returns whether {@link #listFiles} has an entry for each child of {@code directory}. */
+  boolean isListed(RepositoryPath directory) {
+    return dirty.mayHaveChangedChild(directory) || isExpanded(directory);
+  }
+
   IndexReader openIndex() {
     return workspace.reopenIndex(state);
   }
@@ -115,12 +127,11 @@ final class ReuseScope {
   /** Gives {@code target} the index's entries, and then the differences as a correction. */
   void listFiles(Repository repository, ListingSink target) {
     try (IndexReader index = openIndex()) {
-      index
-          .iterateEntries(path ->
-              dirty.mayDifferWithin(path)
-                  || expandedSubtrees.stream()
-                      .anyMatch(subtree -> path.isWithin(subtree) || subtree.isBelow(path)))
-          .forEachRemaining(target::addEntry);
+      new IndexSummary(
+              path -> dirty.mayDifferWithin(path) || isExpanded(path),
+              this::isListed,
+              new TreeSet<>(FileSink.collectPaths(differences)))
+          .visitEntries(index, target::addEntry);
     }
     target.applyDifferences(differences);
     ContentFetcher.fetchNewSides(repository, differences, target);

@@ -1,5 +1,6 @@
 package dev.piton.workspace.checkout;
 
+import dev.piton.workspace.state.EntryCursor;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.piton.model.Digest;
@@ -21,7 +22,7 @@ import java.util.List;
 
 /**
  * A large workspace's substitute, which is kept in the staging container for its next checkout.
- * That then links only what has changed. Nothing in a spare is trusted: it is compared like the
+ * That then links only what has changed. Unless its {@link SpareStamp} holds, it is compared like the
  * workspace.
  */
 final class SpareRoot {
@@ -83,11 +84,11 @@ final class SpareRoot {
   }
 
   /**
-   * Removes from {@code spare} whatever is not a link to one of {@code linked}, and adds the others
+   * Removes from {@code spare} whatever is not a link to one of {@link ReusePlan#linked}, and adds the others
    * of those to {@code missing}.
    */
   static void removeStaleFiles(
-      Directory spare, LockedWorkspace workspace, EntrySpool linked, EntrySpool missing) {
+      Directory spare, LockedWorkspace workspace, ReusePlan plan, EntrySpool missing) {
     try (var _ = MemoryCharge.openScope();
         FilePipeline pipeline = spare.openPipeline();
         DirectoryCursor cursor = new DirectoryCursor(spare)) {
@@ -95,7 +96,8 @@ final class SpareRoot {
           TreeListing.scanFiles(
               spare,
               workspace.getExecutableBit(),
-              linked.iterator(),
+              plan.linked.iterator(),
+              plan::isListed,
               file -> {
                 IndexEntry entry = file.getEntry();
                 FileStatus status = file.getStatus();
@@ -116,6 +118,16 @@ final class SpareRoot {
         Directory parent = cursor.findDirectory(file.parent());
         if (parent != null && !(file.parent().isRoot() && file.name().equals(Layout.METADATA))) {
           parent.removeTree(file.name());
+        }
+      }
+      // The scan has not seen those of a directory that it did not list.
+      plan.outgoing.forEach(entry -> pipeline.removeFile(entry.path()));
+      pipeline.flush();
+      cursor.close();
+      EntryCursor incoming = new EntryCursor(plan.incoming);
+      for (IndexEntry entry : plan.outgoing) {
+        if (incoming.advanceTo(entry.path(), _ -> {}) == null) {
+          cursor.removeEmptyParents(entry.path(), RepositoryPath.ROOT);
         }
       }
     }

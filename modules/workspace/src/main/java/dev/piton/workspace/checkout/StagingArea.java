@@ -1,5 +1,6 @@
 package dev.piton.workspace.checkout;
 
+import dev.piton.workspace.state.IndexReader;
 import dev.piton.model.PitonException;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.Errno;
@@ -38,6 +39,7 @@ final class StagingArea implements AutoCloseable {
   private Directory directory;
   private String name;
   private boolean keepsSpare;
+  private @Nullable SpareStamp retiredStamp;
 
   /** Whether {@code name} may no longer be the staged directory. */
   private boolean isPublished;
@@ -267,10 +269,12 @@ final class StagingArea implements AutoCloseable {
       LockedWorkspace workspace,
       Predicate<Directory> stageFiles,
       Runnable changeRoot) {
+    SpareStamp stamp;
     try {
       if (!stageFiles.test(directory)) {
         return false;
       }
+      stamp = keepsSpare ? SpareStamp.create(directory, workspace) : null;
       exchangeWith(
           targetName,
           RootExchange.recordSubstitution(
@@ -285,13 +289,14 @@ final class StagingArea implements AutoCloseable {
       container.renameChild(name, parent, targetName, Directory.RenameMode.EXCHANGE);
     }
     // A file that was written by its path meanwhile must be saved.
-    if (keepsSpare
-        && isUnchanged(workspace)
+    if (stamp != null
+        && isUnchanged(stamp)
         && container.renameChild(
             name, container, SpareRoot.getName(targetName), Directory.RenameMode.NO_REPLACE)) {
       RootExchange.removeRecords(workspace);
       try {
         SpareRoot.markRetired(directory, workspace);
+        retiredStamp = stamp;
       } catch (SystemCallException _) {
         // The next checkout removes a spare without marks.
       }
@@ -301,9 +306,19 @@ final class StagingArea implements AutoCloseable {
     return true;
   }
 
-  private boolean isUnchanged(LockedWorkspace workspace) {
-    try {
-      return DisplacedTree.isAsRecorded(directory, workspace.getExecutableBit());
+  /** Returns null unless {@link #trySubstitute} has kept this area as a spare. */
+  @Nullable SpareStamp findRetiredStamp() {
+    return retiredStamp;
+  }
+
+  boolean keepsSpare() {
+    return keepsSpare;
+  }
+
+  private boolean isUnchanged(SpareStamp stamp) {
+    try (Directory metadata = directory.openDirectory(Layout.METADATA);
+        IndexReader index = IndexReader.openCurrent(metadata)) {
+      return stamp.matchesTree(directory, index);
     } catch (SystemCallException | PitonException | WorkspaceException _) {
       return false; // The checkout is published, and must not fail for a cache.
     }

@@ -81,14 +81,24 @@ final class SubstituteRoot {
 
   /**
    * The caller removes a substitute that ends as a {@link DisplacedTree}. {@code area} may be a
-   * spare, and {@code subtreeSource} has the files of the plan's subtrees.
+   * spare, whose access is known to be the workspace's if it {@code isStamped}. {@code relinked}
+   * receives the kept files that a spare lacked.
    */
   boolean tryPublishChanges(
-      StagingArea area, String name, ReusePlan plan, @Nullable IndexReader subtreeSource) {
+      StagingArea area, String name, ReusePlan plan, boolean isStamped, EntrySpool relinked) {
     return tryPublish(
         area,
         name,
-        (substitute, metadata) -> linkChanges(substitute, metadata, plan, subtreeSource));
+        (substitute, metadata) -> {
+          if (!linkChanges(substitute, metadata, plan, isStamped, relinked)) {
+            return false;
+          } else if (area.keepsSpare()) {
+            DisplacedTree.deferList(metadata);
+          } else {
+            recordEntries(metadata, plan);
+          }
+          return true;
+        });
   }
 
   /** {@code linkFiles} receives the substitute and its metadata directory. */
@@ -131,12 +141,7 @@ final class SubstituteRoot {
 
   private void listStagedFiles(EntrySpool files) {
     try (Directory intent = transaction.getStaging().openDirectory(Layout.METADATA);
-        IndexReader index =
-            new IndexReader(
-                intent,
-                Layout.INDEX,
-                WorkspaceState.decode(requireNonNull(Directories.findContent(intent, Layout.STATE)))
-                    .generation())) {
+        IndexReader index = IndexReader.openCurrent(intent)) {
       scanAndReserveMemory(
           transaction.getStaging(),
           index.iterateEntries(),
@@ -157,37 +162,34 @@ final class SubstituteRoot {
       MemoryCharge.holdTransientBytes(
           2
               * TreeListing.scanFiles(
-                      root, workspace.getExecutableBit(), entries, listener, (_, _) -> {})
+                      root, workspace.getExecutableBit(), entries, _ -> true, listener, (_, _) -> {})
                   .getPeakBytes());
     }
   }
 
   private boolean linkChanges(
-      Directory substitute,
-      Directory metadata,
-      ReusePlan plan,
-      @Nullable IndexReader subtreeSource) {
+      Directory substitute, Directory metadata, ReusePlan plan, boolean isStamped, EntrySpool relinked) {
     Directory root = workspace.getRoot();
-    if (!matchesEveryAccess(
-        root, plan.directories, metadata.readAccess()::equalsExceptPermissions)) {
+    if (!isStamped
+        && !matchesEveryAccess(
+            root, plan.directories, metadata.readAccess()::equalsExceptPermissions)) {
       return false;
     }
     if (substitute.listNames().size() == 1) {
       FileLinks.linkFiles(root, substitute, plan.linked);
     } else {
-      try (EntrySpool missing = new EntrySpool(workspace, "missing")) {
-        SpareRoot.removeStaleFiles(substitute, workspace, plan.linked, missing);
-        FileLinks.linkFiles(root, substitute, missing);
-      }
+      SpareRoot.removeStaleFiles(substitute, workspace, plan, relinked);
+      FileLinks.linkFiles(root, substitute, relinked);
     }
     FileLinks.linkFiles(transaction.getStaging(), substitute, plan.incoming);
-    if (!tryCopyPermissions(substitute, plan.directories)) {
-      return false;
-    }
+    return isStamped || tryCopyPermissions(substitute, plan.directories);
+  }
+
+  /** {@code plan} lists every file. */
+  private static void recordEntries(Directory metadata, ReusePlan plan) {
     DisplacedTree.recordEntries(
         metadata,
         writer -> {
-          writer.setSubtreeSource(subtreeSource);
           EntryCursor linked = new EntryCursor(plan.linked);
           for (IndexEntry entry : plan.incoming) {
             linked.advanceTo(entry.path(), writer::appendEntry);
@@ -195,7 +197,6 @@ final class SubstituteRoot {
           }
           linked.forEachRemaining(writer::appendEntry);
         });
-    return true;
   }
 
   /**

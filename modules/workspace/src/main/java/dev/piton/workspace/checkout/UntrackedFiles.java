@@ -52,7 +52,7 @@ final class UntrackedFiles {
       TreeListing listing,
       @Nullable IgnoreRules keptFileRules,
       Iterable<IndexEntry> incomingFiles) {
-    if (keptFileRules != null) {
+    if (listing.getUntrackedFiles().stream().anyMatch(file -> !file.getPathText().equals(Layout.METADATA))) {
       NavigableSet<RepositoryPath> paths = collectPaths(listing.getUntrackedFiles());
       for (IndexEntry file : incomingFiles) {
         RepositoryPath previous = paths.floor(file.path());
@@ -61,6 +61,9 @@ final class UntrackedFiles {
             || (next != null && next.isBelow(file.path()))) {
           MemoryCharge.addFile(file.path());
           incoming.put(file.path(), file.version().mode());
+          if (keptFileRules == null) {
+            break; // Only its existence matters.
+          }
         }
       }
     }
@@ -181,6 +184,11 @@ final class UntrackedFiles {
     return keptFiles.stream()
         .anyMatch(
             file -> file.parent().isWithin(path) || file.getPathText().equals(path.toString()));
+  }
+
+  /** Returns whether an incoming file is at, above or below an untracked one. */
+  boolean overlapsIncoming() {
+    return !incoming.isEmpty();
   }
 
   List<TreeListing.Untracked> getRemovedFiles() {

@@ -56,11 +56,6 @@ import org.jspecify.annotations.Nullable;
  * if possible behind a substitute; see {@link RootExchange} and {@link SpareRoot}. Not thread-safe.
  */
 final class WorkspaceReuse {
-  /** Covers a file system whose times have a resolution of two seconds. */
-  private static final Duration MAX_CLOCK_WAIT = Duration.ofSeconds(3);
-
-  private static final Duration CLOCK_POLL_INTERVAL = Duration.ofNanos(500_000);
-
   /** The heap size of a plan's lists, for each byte of the index, and once they are on disk. */
   private static final long LIST_SIZE_FACTOR = 32;
 
@@ -82,6 +77,7 @@ final class WorkspaceReuse {
   private final long startNanos;
   private UntrackedFiles untracked;
   private long scanBytes;
+  private boolean isSpareStamped;
 
   /**
    * Fills {@code plan}, and changes nothing. {@code state} is null if it is unusable, which only a
@@ -129,12 +125,12 @@ final class WorkspaceReuse {
     if (scope != null) {
       plan.close();
       scope.listFiles(repository, plan.target);
-      listing = plan.compareFiles(plan.target.getUncorrectedEntries().iterator(), startNanos);
+      listing = plan.compareFiles(plan.target.getUncorrectedEntries().iterator(), scope::isListed, startNanos);
     } else {
       try (IndexReader index = state == null ? null : workspace.reopenIndex(state)) {
         listing =
             plan.compareFiles(
-                index == null ? Collections.emptyIterator() : index.iterateEntries(), startNanos);
+                index == null ? Collections.emptyIterator() : index.iterateEntries(), _ -> true, startNanos);
       }
     }
     scanBytes = listing.getPeakBytes();
@@ -259,16 +255,19 @@ final class WorkspaceReuse {
     StagingArea spare = StagingArea.tryOpenSubstitute(parent, name, workspace, true);
     if (spare != null) {
       try {
-        if (spare.getDirectory().listNames().isEmpty()) {
-          scope.expandSubtree(RepositoryPath.ROOT);
-        } else {
-          scope.expandDifferences(spare.getDirectory(), readDefaultAccess());
+        isSpareStamped = matchesStamp(spare.getDirectory());
+        if (!isSpareStamped) {
+          if (spare.getDirectory().listNames().isEmpty()) {
+            scope.expandSubtree(RepositoryPath.ROOT);
+          } else {
+            scope.expandDifferences(spare.getDirectory(), readDefaultAccess());
+          }
+          untracked = fillPlan();
         }
-        untracked = fillPlan();
         if (!plan.editedPaths.isEmpty()) {
           // Only its status identifies an edit, and removing its link in the spare changes that.
           try (EntrySpool missing = new EntrySpool(workspace, "missing")) {
-            SpareRoot.removeStaleFiles(spare.getDirectory(), workspace, plan.linked, missing);
+            SpareRoot.removeStaleFiles(spare.getDirectory(), workspace, plan, missing);
           }
           untracked = fillPlan();
         }
@@ -280,34 +279,56 @@ final class WorkspaceReuse {
     return spare;
   }
 
+  private boolean matchesStamp(Directory spare) {
+    SpareStamp stamp = SpareStamp.findStamp(workspace);
+    try (IndexReader index = stamp == null ? null : requireNonNull(scope).openIndex()) {
+      return stamp != null && index != null && stamp.matchesTree(spare, index);
+    }
+  }
+
   private void changeInPlace(Directory parent, String name, @Nullable StagingArea spare) {
     boolean needsSubstitute = plan.findChangedSubtree() != null && canSubstitute();
     if (needsSubstitute && spare == null) {
       expandPlan(RepositoryPath.ROOT);
     }
-    try (Transaction transaction = new Transaction(workspace)) {
+    try (Transaction transaction = new Transaction(workspace);
+        EntrySpool staged = new EntrySpool(workspace, "staged");
+        EntrySpool relinked = new EntrySpool(workspace, "missing")) {
       EntrySpool.forEachBatch(
           plan.incoming, batch -> transaction.prepareParents(batch.stream().map(IndexEntry::path)));
       stageFiles(transaction.getStaging(), List.of());
-      transaction.recordIntent(false, writer -> plan.outgoing.forEach(writer::appendEntry));
+      long stagedNanos =
+          scope == null
+              ? startNanos
+              : FileLinks.identifyFiles(workspace, transaction.getStaging(), plan.incoming, staged);
+      transaction.recordIntent(
+          false,
+          plan.isWritable() && !untracked.overlapsIncoming(),
+          writer -> plan.outgoing.forEach(writer::appendEntry));
       boolean isSubstituted = false;
       if (needsSubstitute && canSubstitute()) {
         try (StagingArea fresh =
-                spare != null
-                    ? null
-                    : StagingArea.tryOpenSubstitute(parent, name, workspace, false);
-            IndexReader subtreeSource = scope == null ? null : scope.openIndex()) {
+            spare != null ? null : StagingArea.tryOpenSubstitute(parent, name, workspace, false)) {
           StagingArea area = spare != null ? spare : fresh;
           isSubstituted =
               area != null
                   && new SubstituteRoot(workspace, transaction)
-                      .tryPublishChanges(area, name, plan, subtreeSource);
+                      .tryPublishChanges(area, name, plan, isSpareStamped, relinked);
         }
       }
+      SpareStamp stamp = spare == null ? null : spare.findRetiredStamp();
       if (isSubstituted) {
-        finishExchange(workspace, plan.linked);
+        finishExchange(workspace, isSpareStamped && stamp != null && relinked.getCount() == 0 ? List.of() : plan.linked);
       } else {
         transaction.applyIntent();
+      }
+      FileLinks.refreshScatteredFingerprints(workspace, staged, stagedNanos);
+      if (stamp != null) {
+        try {
+          stamp.saveStamp(workspace);
+        } catch (SystemCallException _) {
+          // The next checkout compares the spare's files.
+        }
       }
     }
   }
@@ -398,7 +419,8 @@ final class WorkspaceReuse {
   /** After this, only the publication remains. */
   private void stageFiles(Directory staging, Iterable<IndexEntry> linked) {
     if (plan.incoming.getCount() > 0) {
-      waitForClockTick();
+      // A build tool takes a source file as unchanged unless it is strictly newer than the output.
+      var _ = workspace.awaitClockAfter(startNanos);
     }
     try (StagingSink sink = new StagingSink(staging, repository::decodeContent);
         IndexReader subtreeSource = scope == null ? null : scope.openIndex()) {
@@ -476,14 +498,6 @@ final class WorkspaceReuse {
       peakBytes = Math.max(peakBytes, sizeBytes);
     }
     MemoryCharge.holdTransientBytes(2 * (scanBytes + peakBytes));
-  }
-
-  /** A build tool takes a source file as unchanged unless it is strictly newer than the output. */
-  private void waitForClockTick() {
-    Deadline deadline = Deadline.after(MAX_CLOCK_WAIT);
-    while (workspace.readClockNanos() == startNanos && !deadline.isExpired()) {
-      LockSupport.parkNanos(CLOCK_POLL_INTERVAL.toNanos());
-    }
   }
 
   private void finishExchange(LockedWorkspace published, Iterable<IndexEntry> linked) {

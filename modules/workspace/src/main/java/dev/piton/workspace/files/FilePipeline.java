@@ -67,6 +67,15 @@ public interface FilePipeline extends AutoCloseable {
       @Nullable DirectoryAccess access,
       Consumer<ExpectedChildren.Outcome> listener);
 
+  /** Reports nothing after any failure, or for a file if the launcher is of 0.6.0. */
+  void readStatus(RepositoryPath path, Consumer<FileStatus> listener);
+
+  /**
+   * Renames {@code sourcePath} in {@code source} to {@code path}, which must be absent in an existing
+   * directory. Reports only a success, which a launcher of 0.6.0 never has.
+   */
+  void tryMove(Directory source, RepositoryPath sourcePath, RepositoryPath path, Runnable listener);
+
   /** Reports nothing if {@code path} is not a directory. */
   void readAccess(RepositoryPath path, Consumer<DirectoryAccess> listener);
 

@@ -106,6 +106,12 @@ public record FileStatus(
     return mixValue(mixValue(mixValue(mixValue(seed, inode), sizeBytes), mode), modifiedNanos);
   }
 
+  /** Returns a hash of the inode as the child {@code name}. A sum of such hashes is one too. */
+  public long hashInode(String name) {
+    byte[] bytes = FileNames.encodeName(name);
+    return mixValue(mixValue(ExpectedChildren.hashName(bytes, 0, bytes.length), inode), createdNanos);
+  }
+
   // The finalizer of SplitMix64.
   static long mixValue(long hash, long value) {
     long mixed = hash + value;

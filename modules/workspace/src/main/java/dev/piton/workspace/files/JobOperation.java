@@ -38,7 +38,8 @@ enum JobOperation {
   READ_FILE("read"),
   LINK_FILE("link"),
   LIST_STATUSES("list"),
-  COMPARE_DIRECTORY("list");
+  COMPARE_DIRECTORY("list"),
+  MOVE_FILE("rename");
 
   private static final List<JobOperation> ALL = List.of(values());
 

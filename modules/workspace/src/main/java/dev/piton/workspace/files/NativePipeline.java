@@ -159,6 +159,51 @@ final class NativePipeline implements FilePipeline {
   }
 
   @Override
+  public void readStatus(RepositoryPath path, Consumer<FileStatus> listener) {
+    submitAttempt(
+        path,
+        cursor -> {
+          Directory parent = cursor.findParent(path);
+          FileStatus status = parent == null ? null : parent.findStatus(path.getName());
+          return status == null ? () -> {} : () -> listener.accept(status);
+        });
+  }
+
+  @Override
+  public void tryMove(
+      Directory source, RepositoryPath sourcePath, RepositoryPath path, Runnable listener) {
+    submitAttempt(
+        path,
+        cursor -> {
+          try (DirectoryCursor sourceCursor = new DirectoryCursor(source)) {
+            Directory from = sourceCursor.findParent(sourcePath);
+            Directory to = cursor.findParent(path);
+            return from != null
+                    && to != null
+                    && from.invokeRename(
+                            sourcePath.getName(), to, path.getName(), Directory.RenameMode.NO_REPLACE)
+                        == 0
+                ? listener
+                : () -> {};
+          }
+        });
+  }
+
+  /** A failure of {@code action} is not reported. */
+  private void submitAttempt(RepositoryPath path, Function<DirectoryCursor, Runnable> action) {
+    submitAction(
+        path,
+        0,
+        cursor -> {
+          try {
+            return action.apply(cursor);
+          } catch (SystemCallException _) {
+            return () -> {};
+          }
+        });
+  }
+
+  @Override
   public void readAccess(RepositoryPath path, Consumer<DirectoryAccess> listener) {
     submitAction(
         path,

@@ -166,6 +166,29 @@ final class RemotePipeline implements FilePipeline {
   }
 
   @Override
+  public void readStatus(RepositoryPath path, Consumer<FileStatus> listener) {
+    submitRequest(
+        new Request(JobOperation.READ_STATUS, rootHandle, path.toString()),
+        _ -> true,
+        reply -> listener.accept(FileStatus.readFrom(reply.wrapBytes())));
+  }
+
+  @Override
+  public void tryMove(
+      Directory source, RepositoryPath sourcePath, RepositoryPath path, Runnable listener) {
+    submitRequest(
+        new Request(
+            JobOperation.MOVE_FILE,
+            rootHandle,
+            path.toString(),
+            RemoteDirectory.getHandle(source),
+            0,
+            sourcePath.toBytes()),
+        _ -> true,
+        _ -> listener.run());
+  }
+
+  @Override
   public void readAccess(RepositoryPath path, Consumer<DirectoryAccess> listener) {
     List<FileStatus> statuses = new ArrayList<>(1);
     submitRequest(

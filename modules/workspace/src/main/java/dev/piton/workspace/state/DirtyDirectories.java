@@ -1,5 +1,6 @@
 package dev.piton.workspace.state;
 
+import java.util.List;
 import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.DirectoryAccess;
@@ -21,12 +22,10 @@ public final class DirtyDirectories {
   private static final int MIN_BIT_COUNT = 1 << 10;
   private static final int MAX_BIT_COUNT = 1 << 21;
 
-  /** A directory above the current entry, whose path has {@code pathLength} bytes. */
-  private record Level(RepositoryPath path, int pathLength, ExpectedChildren children) {}
-
   private final int bitCount;
   private boolean needsInodes;
   private final BitSet dirtyTrees = new BitSet();
+  private final BitSet dirtyListings = new BitSet();
   private final BitSet dirtyFileLists = new BitSet();
 
   private DirtyDirectories(int bitCount) {
@@ -56,72 +55,64 @@ public final class DirtyDirectories {
    */
   public void compareTree(Directory root, IndexReader index, @Nullable DirectoryAccess access) {
     long seed = IndexEntry.getFingerprintSeed();
-    Deque<Level> levels = new ArrayDeque<>();
-    levels.add(new Level(RepositoryPath.ROOT, 0, new ExpectedChildren(seed)));
-    byte[] levelPath = new byte[0];
+    Deque<ExpectedChildren> levels = new ArrayDeque<>(List.of(new ExpectedChildren(seed)));
     try (FilePipeline pipeline = root.openPipeline()) {
-      for (IndexRecord record; (record = index.peekRecord()) != null; index.skipRecord()) {
-        byte[] path = record.getPathBytes();
-        int mismatchIndex =
-            Arrays.mismatch(path, 0, record.getParentLength(), levelPath, 0, levelPath.length);
-        if (mismatchIndex >= 0) {
-          while (levels.size() > 1
-              && (levels.getLast().pathLength() > mismatchIndex
-                  || path[levels.getLast().pathLength()] != '/')) {
-            submitLevel(levels.removeLast(), pipeline, access);
-          }
-          enterLevels(levels, record, seed);
-          levelPath = Arrays.copyOf(path, record.getParentLength());
-        }
-        long fingerprint =
-            needsInodes && !record.hasInode() ? IndexEntry.NO_FINGERPRINT : record.getFingerprint();
-        levels
-            .getLast()
-            .children()
-            .addFile(path, record.getNameStart(), record.getPathLength(), fingerprint);
-      }
-      levels.reversed().forEach(level -> submitLevel(level, pipeline, access));
+      DirectoryWalk.visitIndex(
+          index,
+          new DirectoryWalk.Visitor() {
+            @Override
+            public void enterDirectory(RepositoryPath path, IndexRecord record, int start, int end) {
+              levels.getLast().addDirectory(record.getPathBytes(), start, end);
+              levels.add(new ExpectedChildren(seed));
+            }
+
+            @Override
+            public void visitFile(IndexRecord record) {
+              long fingerprint =
+                  needsInodes && !record.hasInode() ? IndexEntry.NO_FINGERPRINT : record.getFingerprint();
+              levels
+                  .getLast()
+                  .addFile(record.getPathBytes(), record.getNameStart(), record.getPathLength(), fingerprint);
+            }
+
+            @Override
+            public void leaveDirectory(RepositoryPath path) {
+              submitDirectory(path, levels.removeLast(), pipeline, access);
+            }
+          });
+      submitDirectory(RepositoryPath.ROOT, levels.removeLast(), pipeline, access);
       pipeline.flush();
     }
   }
 
-  private static void enterLevels(Deque<Level> levels, IndexRecord record, long seed) {
-    byte[] path = record.getPathBytes();
-    while (levels.getLast().pathLength() < record.getParentLength()) {
-      Level parent = levels.getLast();
-      int start = parent.pathLength() == 0 ? 0 : parent.pathLength() + 1;
-      int end = start;
-      while (path[end] != '/') {
-        end++;
-      }
-      parent.children().addDirectory(path, start, end);
-      String name = FileNames.decodeName(path, start, end - start);
-      levels.add(new Level(parent.path().resolve(name), end, new ExpectedChildren(seed)));
-    }
-  }
-
-  private void submitLevel(Level level, FilePipeline pipeline, @Nullable DirectoryAccess access) {
+  private void submitDirectory(
+      RepositoryPath path, ExpectedChildren children, FilePipeline pipeline, @Nullable DirectoryAccess access) {
     WorkspaceException.checkNotInterrupted();
-    RepositoryPath path = level.path();
     pipeline.compareDirectory(
         path,
-        level.children(),
+        children,
         access,
         outcome -> {
           switch (outcome) {
             case EQUAL -> {}
-            case EQUAL_FILES -> addTree(path);
+            case EQUAL_FILES -> addListing(path);
             case DIFFERENT -> addDirectory(path);
           }
         });
   }
 
-  public void addDirectory(RepositoryPath path) {
+  private void addDirectory(RepositoryPath path) {
     dirtyFileLists.set(getBitIndex(path));
+    addListing(path);
+  }
+
+  private void addListing(RepositoryPath path) {
+    dirtyListings.set(getBitIndex(path));
     addTree(path);
   }
 
-  private void addTree(RepositoryPath path) {
+  /** Makes {@link #mayDifferWithin} true for {@code path} and the directories above it. */
+  public void addTree(RepositoryPath path) {
     for (RepositoryPath above = path; !above.isRoot(); above = above.getParent()) {
       dirtyTrees.set(getBitIndex(above));
     }
@@ -136,6 +127,11 @@ public final class DirtyDirectories {
   /** Returns false only if each tracked file directly in {@code directory} has its fingerprint. */
   public boolean mayHaveChangedFile(RepositoryPath directory) {
     return dirtyFileLists.get(getBitIndex(directory));
+  }
+
+  /** Returns false only if {@code directory} also has no other children than the index lists. */
+  public boolean mayHaveChangedChild(RepositoryPath directory) {
+    return dirtyListings.get(getBitIndex(directory));
   }
 
   private int getBitIndex(RepositoryPath path) {

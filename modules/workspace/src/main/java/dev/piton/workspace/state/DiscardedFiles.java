@@ -68,7 +68,7 @@ public final class DiscardedFiles {
         encoder
             .writePath(file.parent())
             .writeBytes(FileNames.encodeName(file.name()))
-            .writeSignedVarint(file.status().inode())
+            .writeSignedVarint(Inode.of(file.status()).number())
             .writeVarint(IndexEntry.computeFingerprint(file.status()));
       }
     }
@@ -185,7 +185,7 @@ public final class DiscardedFiles {
         Directory parent = cursor.findDirectory(entry.parent());
         FileStatus status = parent == null ? null : parent.findStatus(entry.name());
         // Another inode is an incoming file, or was written during the checkout.
-        if (parent != null && status != null && status.inode() == entry.inode()) {
+        if (parent != null && status != null && Inode.of(status).number() == entry.inode()) {
           workspace.tryRemoval(() -> removeEntry(workspace, parent, entry, status, isRecovery));
         }
       }

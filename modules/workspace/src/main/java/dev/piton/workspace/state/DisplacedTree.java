@@ -24,6 +24,8 @@ public final class DisplacedTree {
   /** Below the tree's metadata directory, where no process has its working directory. */
   private static final String DETACHED = "detached";
 
+  private static final String DEFERRED_LIST = "deferred-list";
+
   private DisplacedTree() {}
 
   /** Records that the root of {@code workspace} holds {@code entries}, before it is exchanged. */
@@ -40,26 +42,19 @@ public final class DisplacedTree {
     }
   }
 
-  /** Returns whether {@code root} holds exactly what its own metadata lists. */
-  public static boolean isAsRecorded(Directory root, ExecutableBit executableBit) {
-    try (var _ = MemoryCharge.openScope();
-        Directory metadata = root.openDirectory(Layout.METADATA);
-        IndexReader compared = Transaction.openOutgoing(metadata);
-        IndexReader listed = Transaction.openOutgoing(metadata)) {
-      DirtyDirectories dirty =
-          DirtyDirectories.createEmpty(metadata.getChildStatus(Transaction.OUTGOING).sizeBytes());
-      dirty.compareTree(root, compared, null);
-      AtomicBoolean isUnchanged = new AtomicBoolean(true);
-      TreeListing listing =
-          TreeListing.scanFiles(
-              root,
-              executableBit,
-              listed.iterateEntries(dirty::mayDifferWithin),
-              file -> isUnchanged.compareAndSet(true, file.isUnchanged()),
-              (_, _) -> {});
-      return isUnchanged.get()
-          && listing.getUntrackedFiles().stream()
-              .allMatch(file -> file.getPathText().equals(Layout.METADATA));
+  /** Records that a substitute holds the files of its own index, which is rarely needed as a list. */
+  public static void deferList(Directory metadata) {
+    metadata.createFile(DEFERRED_LIST, false).close();
+  }
+
+  /** Precedes the removal of {@code formerRoot}. */
+  static void completeDeferredList(LockedWorkspace formerRoot) {
+    if (formerRoot.hasMetadata() && formerRoot.getMetadata().findStatus(DEFERRED_LIST) != null) {
+      try (IndexReader index = IndexReader.openCurrent(formerRoot.getMetadata())) {
+        recordEntries(formerRoot, index::iterateEntries);
+      } catch (CorruptDataException | SystemCallException _) {
+        // Without a list, every file is saved.
+      }
     }
   }
 

@@ -21,7 +21,7 @@ public record FileVersion(FileMode mode, BlobId blob, long sizeBytes) {
   public static final FileVersion SUBMODULE =
       new FileVersion(FileMode.SUBMODULE, new BlobId(new Digest(0, 0, 0, 0)), 0);
 
-  /** Stands for a directory of {@code fileCount} entries, which are as an index lists them. */
+  /** Stands for the {@code fileCount} entries of an index that start at a path; see {@link IndexSummary}. */
   public static FileVersion ofSubtree(long fileCount) {
     return new FileVersion(FileMode.SUBMODULE, SUBMODULE.blob, fileCount);
   }

@@ -1,5 +1,13 @@
 package dev.piton.workspace.state;
 
+import dev.piton.workspace.files.FileStatus;
+import dev.piton.workspace.files.FilePipeline;
+import dev.piton.model.PitonException;
+import java.util.HashMap;
+import java.util.TreeMap;
+import java.util.Map;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import dev.piton.model.Decoder;
 import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.files.Directories;
@@ -14,6 +22,8 @@ import java.util.Set;
  * The phase of a {@link Transaction} that moves the staged files into the workspace. Idempotent.
  */
 final class IncomingFiles {
+  private static final int BATCH_DIRECTORY_COUNT = 64;
+
   private IncomingFiles() {}
 
   /**
@@ -45,8 +55,51 @@ final class IncomingFiles {
   }
 
   static void installFiles(LockedWorkspace workspace, Directory incoming) {
-    installChildren(workspace, incoming, workspace.getRoot(), RepositoryPath.ROOT);
+    if (!tryMoveAll(incoming, workspace.getRoot())) {
+      installChildren(workspace, incoming, workspace.getRoot(), RepositoryPath.ROOT);
+    }
     syncMergedPaths(workspace.getRoot(), incoming);
+  }
+
+  /**
+   * Moves what needs only a rename, with two round trips for many directories. Returns false if
+   * anything else remains.
+   */
+  private static boolean tryMoveAll(Directory incoming, Directory root) {
+    Deque<RepositoryPath> directories = new ArrayDeque<>(List.of(RepositoryPath.ROOT));
+    while (!directories.isEmpty()) {
+      Map<RepositoryPath, Map<String, FileStatus>> listings = new TreeMap<>();
+      Map<RepositoryPath, FileStatus> remaining = new TreeMap<>();
+      try (var _ = MemoryCharge.openScope();
+          FilePipeline source = incoming.openPipeline();
+          FilePipeline destination = root.openPipeline()) {
+        for (int count = 0; count < BATCH_DIRECTORY_COUNT && !directories.isEmpty(); count++) {
+          RepositoryPath path = directories.removeFirst();
+          listings.put(path, new HashMap<>());
+          source.listDirectory(path, children -> listings.put(path, children));
+        }
+        source.flush();
+        for (var listing : listings.entrySet()) {
+          RepositoryPath directory = listing.getKey();
+          if (listing.getValue().isEmpty()) {
+            return false; // A submodule, whose path is taken.
+          }
+          listing.getValue().remove(Layout.METADATA);
+          listing.getValue().forEach((name, status) -> remaining.put(directory.resolve(name), status));
+        }
+        for (RepositoryPath path : List.copyOf(remaining.keySet())) {
+          destination.tryMove(incoming, path, path, () -> remaining.remove(path));
+        }
+        destination.flush();
+      } catch (PitonException _) {
+        return false; // A host lacks the memory for a batch, or a name is not a tree's.
+      }
+      if (!remaining.values().stream().allMatch(FileStatus::isDirectory)) {
+        return false;
+      }
+      List.copyOf(remaining.keySet()).reversed().forEach(directories::addFirst);
+    }
+    return true;
   }
 
   private static void installChildren(

@@ -1,5 +1,10 @@
 package dev.piton.workspace.state;
 
+import dev.piton.workspace.files.Directories;
+import java.util.function.Consumer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -31,6 +36,12 @@ public final class IndexReader implements AutoCloseable {
   public IndexReader(Directory directory, String name, long generation) {
     this.file = directory.openFile(name);
     this.generation = generation;
+  }
+
+  /** Opens the index of the state in {@code metadata}. */
+  public static IndexReader openCurrent(Directory metadata) {
+    byte[] state = requireNonNullElse(Directories.findContent(metadata, Layout.STATE), new byte[0]);
+    return new IndexReader(metadata, Layout.INDEX, WorkspaceState.decode(state).generation());
   }
 
   /** Returns whether {@code name} is a complete index of {@code generation}. */
@@ -83,9 +94,7 @@ public final class IndexReader implements AutoCloseable {
   /** Consumes the entries before {@code path}, and returns the one at it. */
   public @Nullable IndexEntry findEntry(RepositoryPath path) {
     byte[] bytes = path.toBytes();
-    while (peekRecord() != null && record.comparePath(bytes) < 0) {
-      skipRecord();
-    }
+    skipEntriesBefore(bytes);
     return peekRecord() != null && record.comparePath(bytes) == 0 ? peekEntry() : null;
   }
 
@@ -99,48 +108,31 @@ public final class IndexReader implements AutoCloseable {
     return count;
   }
 
-  /** Consumes the entries through those below {@code directory}, which {@code writer} gets. */
-  void copySubtree(RepositoryPath directory, IndexWriter writer) {
-    byte[] path = directory.toBytes();
-    var _ = findEntry(directory);
-    for (; peekRecord() != null && record.isBelow(path); skipRecord()) {
+  /** Consumes the entries before {@code path}, and {@code count} more that {@code writer} gets. */
+  void copyRange(RepositoryPath path, long count, IndexWriter writer) {
+    skipEntriesBefore(path.toBytes());
+    for (long index = 0; index < count && peekRecord() != null; index++, skipRecord()) {
       writer.appendRecord(record);
+    }
+  }
+
+  private void skipEntriesBefore(byte[] path) {
+    while (peekRecord() != null && record.comparePath(path) < 0) {
+      skipRecord();
     }
   }
 
   /** Consumes the remaining entries. */
   public Iterator<IndexEntry> iterateEntries() {
-    return iterateEntries(_ -> true);
-  }
-
-  /**
-   * As above, with one {@link FileVersion#ofSubtree} in place of the entries of each outermost
-   * directory that {@code isExpanded} rejects.
-   */
-  public Iterator<IndexEntry> iterateEntries(Predicate<RepositoryPath> isExpanded) {
     return new Iterator<>() {
-      private RepositoryPath expanded = RepositoryPath.ROOT;
-
       @Override
       public boolean hasNext() {
-        return peekEntry() != null;
+        return peekRecord() != null;
       }
 
       @Override
       public IndexEntry next() {
-        IndexEntry entry = requireNonNull(peekEntry(), "the index has no more entries");
-        while (!entry.path().isBelow(expanded)) {
-          expanded = expanded.getParent();
-        }
-        while (!entry.path().isChildOf(expanded)) {
-          RepositoryPath directory = expanded.resolve(entry.path().getComponentBelow(expanded));
-          if (!isExpanded.test(directory)) {
-            return new IndexEntry(directory, FileVersion.ofSubtree(skipSubtree(directory)));
-          }
-          expanded = directory;
-        }
-        skipRecord();
-        return entry;
+        return requireNonNull(readEntry(), "the index has no more entries");
       }
     };
   }

@@ -1,5 +1,8 @@
 package dev.piton.workspace.state;
 
+import dev.piton.workspace.files.FileNames;
+import dev.piton.model.CorruptDataException;
+import dev.piton.model.FileMode;
 import dev.piton.model.Decoder;
 import dev.piton.model.Digest;
 import dev.piton.model.Encoder;
@@ -17,6 +20,7 @@ final class IndexRecord {
   static final int FLAG_PARENT = 1;
   static final int FLAG_INODE = 2;
 
+  private static final int INODE_BYTES = 2 * Long.BYTES;
   private static final int MODE_AND_DIGEST_BYTES = 1 + Digest.SIZE_BYTES;
 
   private byte[] block = new byte[0];
@@ -33,9 +37,9 @@ final class IndexRecord {
   private int bodyStart;
 
   private int bodyEnd;
-  private long fingerprint;
-  private long inodeNumber;
-  private long createdNanos;
+  private int modeOffset;
+  private boolean hasNewParent;
+  private boolean hasInode;
 
   void setBlock(byte[] payload) {
     block = payload;
@@ -48,7 +52,8 @@ final class IndexRecord {
 
   void parseNext() {
     long flags = readVarint();
-    if ((flags & FLAG_PARENT) != 0) {
+    hasNewParent = (flags & FLAG_PARENT) != 0;
+    if (hasNewParent) {
       parentLength = readString(0);
       parent = null;
     }
@@ -57,13 +62,14 @@ final class IndexRecord {
     if (parentLength > 0) {
       path[parentLength] = '/';
     }
+    modeOffset = offset;
     offset += MODE_AND_DIGEST_BYTES;
-    readVarint();
+    skipVarint();
     bodyEnd = offset;
-    fingerprint = readVarint();
-    boolean hasInode = (flags & FLAG_INODE) != 0;
-    inodeNumber = hasInode ? readLong() : 0;
-    createdNanos = hasInode ? readLong() : 0;
+    skipVarint();
+    hasInode = (flags & FLAG_INODE) != 0;
+    offset += hasInode ? INODE_BYTES : 0;
+    checkAvailable(offset);
   }
 
   /** Copies a string to {@code start} of the path, and returns its end there. */
@@ -79,16 +85,25 @@ final class IndexRecord {
     return end;
   }
 
-  private long readLong() {
-    Decoder.check(Long.BYTES <= block.length - offset, "an index entry is truncated");
-    offset += Long.BYTES;
-    return ByteBuffer.wrap(block).getLong(offset - Long.BYTES);
+  private void checkAvailable(long end) {
+    if (end > block.length) {
+      throw new CorruptDataException("an index entry is truncated");
+    }
+  }
+
+  private void skipVarint() {
+    byte[] bytes = block;
+    int index = offset;
+    while (index < bytes.length && bytes[index] < 0) {
+      index++;
+    }
+    offset = index + 1;
   }
 
   private long readVarint() {
     long value = 0;
     for (int shift = 0; ; shift += 7) {
-      Decoder.check(offset < block.length, "an index entry is truncated");
+      checkAvailable(offset + 1);
       byte next = block[offset++];
       value |= (next & 0x7fL) << shift;
       if (next >= 0) {
@@ -103,12 +118,26 @@ final class IndexRecord {
       parent = decodePath(parentLength);
     }
     return new IndexEntry(
-        parent.resolve(body.readString()), FileVersion.readFrom(body), fingerprint, getInode());
+        parent.resolve(body.readString()), FileVersion.readFrom(body), getFingerprint(), getInode());
   }
 
   private RepositoryPath decodePath(int length) {
     return new Decoder(new Encoder().writeBytes(Arrays.copyOf(path, length)).toByteArray())
         .readPath();
+  }
+
+  /** Returns the name of the ancestor that starts at {@code start} of the path. */
+  String decodeComponent(int start) {
+    return FileNames.decodeName(path, start, findSeparator(start) - start);
+  }
+
+  /** {@code start} is within the parent's path. */
+  int findSeparator(int start) {
+    int end = start;
+    while (path[end] != '/') {
+      end++;
+    }
+    return end;
   }
 
   /** Valid until the next entry, and not to be changed. */
@@ -128,16 +157,37 @@ final class IndexRecord {
     return pathLength;
   }
 
+  boolean hasNewParent() {
+    return hasNewParent;
+  }
+
+  boolean isSubmodule() {
+    return block[modeOffset] == FileMode.SUBMODULE.getCode();
+  }
+
   long getFingerprint() {
+    int end = offset;
+    offset = bodyEnd;
+    long fingerprint = readVarint();
+    offset = end;
     return fingerprint;
   }
 
   Inode getInode() {
-    return new Inode(inodeNumber, createdNanos);
+    if (!hasInode) {
+      return Inode.UNKNOWN;
+    }
+    ByteBuffer fields = ByteBuffer.wrap(block, offset - INODE_BYTES, INODE_BYTES);
+    return new Inode(fields.getLong(), fields.getLong());
   }
 
   boolean hasInode() {
-    return inodeNumber != 0;
+    return hasInode;
+  }
+
+  /** Writes the entry from its name to its end. */
+  void writeFields(ByteBuffer output) {
+    output.put(block, bodyStart, offset - bodyStart);
   }
 
   void writeBody(ByteBuffer output) {

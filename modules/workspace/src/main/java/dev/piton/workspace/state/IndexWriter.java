@@ -35,7 +35,7 @@ public final class IndexWriter implements AutoCloseable {
     this.generation = generation;
   }
 
-  /** For a list that, unlike the index, cannot be derived again. */
+  /** For a list of decoded entries that, unlike the index, cannot be derived again. */
   IndexWriter omitInodes() {
     storesInodes = false;
     return this;
@@ -48,24 +48,26 @@ public final class IndexWriter implements AutoCloseable {
 
   public void appendEntry(IndexEntry entry) {
     if (subtreeSource != null && entry.version().isSubtree()) {
-      subtreeSource.copySubtree(entry.path(), this);
+      subtreeSource.copyRange(entry.path(), entry.version().sizeBytes(), this);
       return;
     }
     byte[] parentPath = entry.path().getParent().toBytes();
     Encoder encoder = new Encoder().writeString(entry.path().getName());
     entry.version().writeTo(encoder);
     byte[] body = encoder.toByteArray();
-    beginEntry(parentPath, parentPath.length, body.length, entry.inode());
+    beginEntry(parentPath, parentPath.length, body.length, isStored(entry.inode()));
     block.put(body);
     finishEntry(entry.fingerprint(), entry.inode());
   }
 
   void appendRecord(IndexRecord record) {
-    appendRecord(record, record.getFingerprint(), record.getInode());
+    beginEntry(record.getPathBytes(), record.getParentLength(), record.getPathLength(), record.hasInode());
+    record.writeFields(block);
+    writeBlockIfFull();
   }
 
   void appendRecord(IndexRecord record, long fingerprint, Inode inode) {
-    beginEntry(record.getPathBytes(), record.getParentLength(), record.getPathLength(), inode);
+    beginEntry(record.getPathBytes(), record.getParentLength(), record.getPathLength(), isStored(inode));
     record.writeBody(block);
     finishEntry(fingerprint, inode);
   }
@@ -74,7 +76,8 @@ public final class IndexWriter implements AutoCloseable {
     return storesInodes && inode.number() != 0;
   }
 
-  private void beginEntry(byte[] path, int parentLength, int minBodyBytes, Inode inode) {
+  private void beginEntry(byte[] path, int parentLength, int minBodyBytes, boolean hasInode) {
+    blockHasInode |= hasInode;
     int maxEntryBytes = parentLength + minBodyBytes + MAX_FIXED_FIELD_BYTES;
     if (block.remaining() < maxEntryBytes) {
       block = ByteBuffer.allocate(2 * block.capacity() + maxEntryBytes).put(block.flip());
@@ -82,7 +85,7 @@ public final class IndexWriter implements AutoCloseable {
     boolean hasSameParent = Arrays.equals(path, 0, parentLength, parent, 0, parent.length);
     putVarint(
         (hasSameParent ? 0 : IndexRecord.FLAG_PARENT)
-            | (isStored(inode) ? IndexRecord.FLAG_INODE : 0));
+            | (hasInode ? IndexRecord.FLAG_INODE : 0));
     if (!hasSameParent) {
       parent = Arrays.copyOf(path, parentLength);
       putVarint(parentLength);
@@ -94,8 +97,11 @@ public final class IndexWriter implements AutoCloseable {
     putVarint(fingerprint);
     if (isStored(inode)) {
       block.putLong(inode.number()).putLong(inode.createdNanos());
-      blockHasInode = true;
     }
+    writeBlockIfFull();
+  }
+
+  private void writeBlockIfFull() {
     if (block.position() >= HEADER_BYTES + BLOCK_BYTES) {
       writeBlock(false);
     }

@@ -1,5 +1,6 @@
 package dev.piton.workspace.state;
 
+import dev.piton.model.MountStamp;
 import dev.piton.workspace.files.FileStatus;
 
 /**
@@ -12,6 +13,6 @@ public record Inode(long number, long createdNanos) {
   public static final Inode UNKNOWN = new Inode(0, 0);
 
   public static Inode of(FileStatus status) {
-    return new Inode(status.inode(), status.createdNanos());
+    return new Inode(MountStamp.removeLayerBits(status.inode()), status.createdNanos());
   }
 }

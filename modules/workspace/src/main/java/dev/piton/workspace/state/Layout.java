@@ -18,6 +18,9 @@ public final class Layout {
   /** Starts the name of a directory in which checkouts of its siblings are staged. */
   public static final String STAGING_PREFIX = ".piton-staging-";
 
+  /** A name that tests whether a directory is writable. Scans skip it. */
+  public static final String PROBE = STAGING_PREFIX + "probe";
+
   /** Local files that an update had to move away. Only the user or a clean checkout removes it. */
   public static final String SAVED = "saved";
 

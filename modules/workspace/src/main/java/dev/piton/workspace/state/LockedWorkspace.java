@@ -1,5 +1,6 @@
 package dev.piton.workspace.state;
 
+import dev.piton.api.Deadline;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -35,6 +36,11 @@ import org.jspecify.annotations.Nullable;
 public final class LockedWorkspace implements AutoCloseable {
   private static final Duration LOCK_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration LOCK_POLL_INTERVAL = Duration.ofMillis(5);
+
+  /** Covers a file system whose times have a resolution of two seconds. */
+  private static final Duration MAX_CLOCK_WAIT = Duration.ofSeconds(3);
+
+  private static final Duration CLOCK_POLL_INTERVAL = Duration.ofNanos(500_000);
 
   /** A path of one or two bytes becomes several objects. */
   static final long STATE_SIZE_FACTOR = 64;
@@ -355,6 +361,19 @@ public final class LockedWorkspace implements AutoCloseable {
     getMetadata().removeFile(name);
     getMetadata().createFile(name, false).close();
     return requireNonNull(getMetadata().findStatus(name)).changedNanos();
+  }
+
+  /**
+   * Returns a time of that clock which is after {@code earlierNanos}, unless it stands still for
+   * longer than any file system's resolution.
+   */
+  public long awaitClockAfter(long earlierNanos) {
+    Deadline deadline = Deadline.after(MAX_CLOCK_WAIT);
+    long clockNanos;
+    while ((clockNanos = readClockNanos()) == earlierNanos && !deadline.isExpired()) {
+      LockSupport.parkNanos(CLOCK_POLL_INTERVAL.toNanos());
+    }
+    return clockNanos;
   }
 
   @Override

@@ -1,5 +1,14 @@
 package dev.piton.workspace.state;
 
+import dev.piton.workspace.files.FilePipeline;
+import java.util.TreeSet;
+import java.util.NavigableSet;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.model.RepositoryPath;
@@ -20,14 +29,18 @@ final class OutgoingFiles {
   /** Followed by the file's position in the list. Scans skip such a name. */
   private static final String DETACHED_PREFIX = Layout.STAGING_PREFIX + "outgoing-";
 
+  private static final int BATCH_FILE_COUNT = 128;
+
   private final LockedWorkspace workspace;
   private final Directory intent;
-  private final boolean isRecovery;
+  
+  /** Whether an earlier attempt may have left detached files. */
+  private final boolean isResumed;
 
-  private OutgoingFiles(LockedWorkspace workspace, Directory intent, boolean isRecovery) {
+  private OutgoingFiles(LockedWorkspace workspace, Directory intent, boolean isResumed) {
     this.workspace = workspace;
     this.intent = intent;
-    this.isRecovery = isRecovery;
+    this.isResumed = isResumed;
   }
 
   /** Throws, having changed nothing, if a file that {@code staging} lists cannot be removed. */
@@ -59,22 +72,106 @@ final class OutgoingFiles {
         removeAll(workspace, isRecovery);
       }
       DiscardedFiles.removeFiles(workspace, intent, isRecovery);
-      OutgoingFiles files = new OutgoingFiles(workspace, intent, isRecovery);
-      long position = 0;
-      for (IndexEntry entry; (entry = outgoing.readEntry()) != null; position++) {
-        Directory parent = cursor.findParent(entry.path());
-        if (parent != null) {
-          files.removeEntry(parent, entry, DETACHED_PREFIX + position);
+      boolean isResumed =
+          isRecovery || intent.listNames().stream().anyMatch(name -> name.startsWith(DETACHED_PREFIX));
+      OutgoingFiles files = new OutgoingFiles(workspace, intent, isResumed);
+      for (long position = 0; outgoing.peekEntry() != null; ) {
+        Map<RepositoryPath, IndexEntry> batch = new LinkedHashMap<>();
+        while (batch.size() < BATCH_FILE_COUNT && outgoing.peekEntry() != null) {
+          batch.put(
+              RepositoryPath.of(DETACHED_PREFIX + position++), requireNonNull(outgoing.readEntry()));
         }
-        // A directory that gets a new file keeps its inode.
-        IndexEntry next = outgoing.peekEntry();
-        if ((next == null || !next.path().getParent().equals(entry.path().getParent()))
-            && incomingCursor.findParent(entry.path()) == null) {
-          RepositoryPath path = cursor.getPath();
-          while (path.isBelow(incomingCursor.getPath())
-              && files.removeEmptyDirectory(requireNonNull(cursor.findParent(path)), path)) {
-            path = path.getParent();
-          }
+        files.removeBatch(batch, cursor);
+        files.removeEmptyParents(batch.values(), incoming, cursor, incomingCursor);
+      }
+    }
+  }
+
+  /** {@code batch} has the entries by their detached names. */
+  private void removeBatch(Map<RepositoryPath, IndexEntry> batch, DirectoryCursor cursor) {
+    Set<RepositoryPath> detachedNames = new HashSet<>();
+    Set<RepositoryPath> removedNames = new HashSet<>();
+    Map<RepositoryPath, FileStatus> statuses =
+        isResumed
+            ? Map.of()
+            : FileStatuses.readAll(
+                workspace.getRoot(), batch.values().stream().map(IndexEntry::path).toList());
+    try (FilePipeline pipeline = intent.openPipeline()) {
+      batch.forEach((name, entry) -> {
+        FileStatus status = statuses.get(entry.path());
+        if (status != null && !status.isDirectory()) {
+          pipeline.tryMove(workspace.getRoot(), entry.path(), name, () -> detachedNames.add(name));
+        }
+      });
+      pipeline.flush();
+      Map<RepositoryPath, FileStatus> hashedStatuses = new HashMap<>();
+      FileStatuses.readAll(intent, detachedNames)
+          .forEach((name, status) -> {
+            IndexEntry entry = requireNonNull(batch.get(name));
+            if (status.isSameContent(findVerified(entry, statuses.get(entry.path())))) {
+              removedNames.add(name);
+            } else if (entry.hasModeAndSizeOf(status, workspace.getExecutableBit())) {
+              pipeline.hashFile(
+                  name,
+                  status,
+                  digest -> {
+                    if (digest.equals(entry.version().blob().digest())) {
+                      hashedStatuses.put(name, status);
+                    }
+                  });
+            }
+          });
+      pipeline.flush();
+      FileStatuses.readAll(intent, hashedStatuses.keySet())
+          .forEach((name, status) -> {
+            if (status.equals(hashedStatuses.get(name))) {
+              removedNames.add(name);
+            }
+          });
+      removedNames.forEach(pipeline::removeFile);
+      pipeline.flush();
+    }
+    // Whatever is unexpected, or needs more than a rename, is handled one file at a time.
+    batch.forEach((name, entry) -> {
+      if (!detachedNames.contains(name)) {
+        Directory parent = cursor.findParent(entry.path());
+        if (isResumed) {
+          removeDetached(intent, name.toString(), entry, null);
+        }
+        if (parent != null) {
+          removeEntry(parent, entry, name.toString());
+        }
+      } else if (!removedNames.contains(name)) {
+        removeDetached(intent, name.toString(), entry, null);
+      }
+    });
+  }
+
+  /** Returns {@code status}, which precedes the rename, if it is as {@code entry} expects. */
+  private static @Nullable FileStatus findVerified(IndexEntry entry, @Nullable FileStatus status) {
+    return status != null && IndexEntry.computeFingerprint(status) == entry.fingerprint()
+        ? status
+        : null;
+  }
+
+  /** A directory that gets a new file keeps its inode. */
+  private void removeEmptyParents(
+      Collection<IndexEntry> entries,
+      Directory incoming,
+      DirectoryCursor cursor,
+      DirectoryCursor incomingCursor) {
+    NavigableSet<RepositoryPath> parents = new TreeSet<>();
+    entries.forEach(entry -> parents.add(entry.path().getParent()));
+    parents.remove(RepositoryPath.ROOT);
+    Map<RepositoryPath, FileStatus> staged = FileStatuses.readAll(incoming, parents);
+    for (RepositoryPath parent : parents) {
+      FileStatus status = staged.get(parent);
+      if ((status == null || !status.isDirectory()) && incomingCursor.findDirectory(parent) == null) {
+        cursor.findDirectory(parent);
+        RepositoryPath path = cursor.getPath();
+        while (path.isBelow(incomingCursor.getPath())
+            && removeEmptyDirectory(requireNonNull(cursor.findParent(path)), path)) {
+          path = path.getParent();
         }
       }
     }
@@ -125,8 +222,7 @@ final class OutgoingFiles {
 
   private void removeEntry(Directory parent, IndexEntry entry, String detachedName) {
     RepositoryPath parentPath = entry.path().getParent();
-    if (isRecovery) {
-      removeDetached(intent, detachedName, entry, null);
+    if (isResumed) {
       WriteAccess.runWritable(
           workspace, parent, parentPath, () -> removeDetached(parent, detachedName, entry, null));
     }
@@ -134,9 +230,7 @@ final class OutgoingFiles {
     if (status != null && status.isDirectory()) {
       removeEmptyDirectory(parent, entry.path());
     } else if (status != null) {
-      // The rename changes the fingerprint.
-      FileStatus verified =
-          IndexEntry.computeFingerprint(status) == entry.fingerprint() ? status : null;
+      FileStatus verified = findVerified(entry, status);
       WriteAccess.runWritable(
           workspace,
           parent,

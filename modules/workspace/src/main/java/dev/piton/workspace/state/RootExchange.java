@@ -105,6 +105,7 @@ public final class RootExchange {
   public static void abandonOriginal(Directory container, String name) {
     try (LockedWorkspace original = new LockedWorkspace(container.openDirectory(name))) {
       if (findRecord(original.getRoot(), SUBSTITUTED) == null) {
+        DisplacedTree.completeDeferredList(original);
         return;
       }
       Directory metadata = original.getMetadata();

@@ -92,15 +92,19 @@ public final class Transaction implements AutoCloseable {
    * isDurable} the intent survives a power failure, which only a workspace with local edits needs.
    */
   public void commit(boolean isDurable, Consumer<IndexWriter> outgoing) {
-    recordIntent(isDurable, outgoing);
+    recordIntent(isDurable, false, outgoing);
     applyIntent();
   }
 
-  /** The first half of {@link #commit}, which changes no file of the workspace yet. */
-  public void recordIntent(boolean isDurable, Consumer<IndexWriter> outgoing) {
+  /** The first half of {@link #commit}, which changes no file of the workspace yet. With {@code
+   * isChecked}, the caller has seen that the user owns every directory that changes, and that no
+   * path is a mount point. */
+  public void recordIntent(boolean isDurable, boolean isChecked, Consumer<IndexWriter> outgoing) {
     writeIntent(isDurable, outgoing);
-    OutgoingFiles.checkRemovable(workspace, staging);
-    IncomingFiles.checkInstallable(staging, workspace.getRoot());
+    if (!isChecked) {
+      OutgoingFiles.checkRemovable(workspace, staging);
+      IncomingFiles.checkInstallable(staging, workspace.getRoot());
+    }
     enterPhase(REMOVING, isDurable);
   }
 

@@ -1,5 +1,6 @@
 package dev.piton.workspace.state;
 
+import java.util.function.Predicate;
 import dev.piton.model.FileMode;
 import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.files.Directory;
@@ -70,8 +71,17 @@ public final class TreeListing {
   private record Level(
       RepositoryPath path, RepositoryPath existingPath, Map<String, FileStatus> children) {}
 
+  /** The status of a run of entries, which a comparison has already found unchanged. */
+  private static final FileStatus UNREAD_DIRECTORY =
+      new FileStatus(0040000, 0, 0, 0, 0, 0, 0, 0, 0, false);
+
   private final Directory root;
   private final ExecutableBit executableBit;
+  private final Predicate<RepositoryPath> isListed;
+
+  /** The current batch's children of the directories that are not listed. */
+  private final Map<RepositoryPath, FileStatus> singleStatuses = new HashMap<>();
+
   private final List<Untracked> untrackedFiles = new ArrayList<>();
   private final Deque<Level> levels = new ArrayDeque<>();
   private RepositoryPath lastParent = RepositoryPath.ROOT;
@@ -81,7 +91,8 @@ public final class TreeListing {
 
   private long peakBytes;
 
-  private TreeListing(Directory root, ExecutableBit executableBit) {
+  private TreeListing(Directory root, ExecutableBit executableBit, Predicate<RepositoryPath> isListed) {
+    this.isListed = isListed;
     this.root = root;
     this.executableBit = executableBit;
   }
@@ -90,6 +101,8 @@ public final class TreeListing {
    * Compares the disk below {@code root} with {@code entries}, which are in order. A file is not
    * read if it has its entry's fingerprint, and a {@link FileVersion#ofSubtree} is not entered.
    *
+   * @param isListed rejects the directories that are known to have no untracked child, in which only
+   *     the paths of {@code entries} are read
    * @param fileListener receives one element for each entry, in order
    * @param directoryListener receives, in order, the submodules and the directories above an entry
    *     that exist, but not the root
@@ -98,9 +111,10 @@ public final class TreeListing {
       Directory root,
       ExecutableBit executableBit,
       Iterator<IndexEntry> entries,
+      Predicate<RepositoryPath> isListed,
       Consumer<Tracked> fileListener,
       BiConsumer<RepositoryPath, FileStatus> directoryListener) {
-    TreeListing listing = new TreeListing(root, executableBit);
+    TreeListing listing = new TreeListing(root, executableBit, isListed);
     do {
       long earlierBytes = listing.retainedBytes;
       Map<RepositoryPath, FileStatus> directories = new LinkedHashMap<>();
@@ -123,7 +137,7 @@ public final class TreeListing {
       Iterator<IndexEntry> entries,
       Consumer<Tracked> listener) {
     try (var _ = MemoryCharge.openScope()) {
-      scanFiles(root, executableBit, entries, listener, (_, _) -> {});
+      scanFiles(root, executableBit, entries, _ -> true, listener, (_, _) -> {});
     }
   }
 
@@ -138,8 +152,16 @@ public final class TreeListing {
         FilePipeline pipeline = root.openPipeline()) {
       long batchBytes = readBatch(entries, files, listedPaths);
       Map<RepositoryPath, Map<String, FileStatus>> listings = new HashMap<>();
-      listedPaths.forEach(
-          path -> pipeline.listDirectory(path, children -> listings.put(path, children)));
+      singleStatuses.clear();
+      for (RepositoryPath path : listedPaths) {
+        if (path.isRoot() || isListed.test(path)) {
+          pipeline.listDirectory(path, children -> listings.put(path, children));
+        }
+        readIfUnlisted(path, pipeline);
+      }
+      files.stream()
+          .filter(file -> !file.entry.version().isSubtree())
+          .forEach(file -> readIfUnlisted(file.entry.path(), pipeline));
       pipeline.flush();
       listings
           .values()
@@ -163,6 +185,16 @@ public final class TreeListing {
     }
     verifySubstitutes(files);
     return files;
+  }
+
+  private boolean isInListedDirectory(RepositoryPath path) {
+    return path.isRoot() || path.getParent().isRoot() || isListed.test(path.getParent());
+  }
+
+  private void readIfUnlisted(RepositoryPath path, FilePipeline pipeline) {
+    if (!isInListedDirectory(path)) {
+      pipeline.readStatus(path, status -> singleStatuses.put(path, status));
+    }
   }
 
   /** Collects the next files and the directories that they enter, and returns their heap size. */
@@ -202,12 +234,12 @@ public final class TreeListing {
     }
     file.existingParent = levels.getLast().existingPath();
     if (file.entry.version().isSubtree()) {
-      file.status = matchChild(path.getName(), true);
+      file.status = isInListedDirectory(path) ? matchChild(path, true) : UNREAD_DIRECTORY;
     } else if (file.entry.version().mode() == FileMode.SUBMODULE) {
       enterDirectory(path, listings, directories);
       file.status = directories.get(path);
     } else {
-      file.status = matchChild(path.getName(), false);
+      file.status = matchChild(path, false);
     }
   }
 
@@ -215,7 +247,7 @@ public final class TreeListing {
       RepositoryPath path,
       Map<RepositoryPath, Map<String, FileStatus>> listings,
       Map<RepositoryPath, FileStatus> directories) {
-    FileStatus status = matchChild(path.getName(), true);
+    FileStatus status = matchChild(path, true);
     if (status != null) {
       directories.put(path, status);
     }
@@ -233,15 +265,19 @@ public final class TreeListing {
         .forEach((name, status) -> untrackedFiles.add(new Untracked(level.path(), name, status)));
   }
 
-  /** Returns null unless the current directory has {@code name} as that kind of file. */
-  private @Nullable FileStatus matchChild(String name, boolean isDirectory) {
+  /** Returns null unless the current directory has {@code path} as that kind of file. */
+  private @Nullable FileStatus matchChild(RepositoryPath path, boolean isDirectory) {
     Map<String, FileStatus> children = levels.getLast().children();
-    FileStatus status = children.get(name);
+    String name = path.getName();
+    FileStatus status = children.isEmpty() ? singleStatuses.get(path) : children.get(name);
     if (status == null || status.getFileMode() == null || status.isDirectory() != isDirectory) {
       return null;
     }
-    retainedBytes -= MemoryCharge.estimateNameBytes(name);
-    return children.remove(name);
+    if (!children.isEmpty()) {
+      retainedBytes -= MemoryCharge.estimateNameBytes(name);
+      children.remove(name);
+    }
+    return status;
   }
 
   private void verifySubstitutes(List<Tracked> files) {

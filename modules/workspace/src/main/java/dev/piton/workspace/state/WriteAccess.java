@@ -21,7 +21,6 @@ import java.util.function.BooleanSupplier;
 final class WriteAccess {
   static final String FILE_NAME = "directory-mode";
 
-  private static final String PROBE_NAME = Layout.STAGING_PREFIX + "probe";
   private static final int OWNER_WRITE = 0200;
 
   private record SavedMode(RepositoryPath path, int permissions) {}
@@ -31,10 +30,10 @@ final class WriteAccess {
   /** Throws unless {@link #callWritable} can change {@code directory}. */
   static void checkWritable(Directory directory) {
     // A read-only mount rejects even the removal of an absent name.
-    directory.removeEmptyDirectory(PROBE_NAME);
+    directory.removeEmptyDirectory(Layout.PROBE);
     if (directory.getStatus().ownerId() != directory.getEffectiveUserId()) {
-      directory.createDirectory(PROBE_NAME, 0700);
-      directory.removeEmptyDirectory(PROBE_NAME);
+      directory.createDirectory(Layout.PROBE, 0700);
+      directory.removeEmptyDirectory(Layout.PROBE);
     }
   }
 
