@@ -83,7 +83,11 @@ class LargeReuseTest extends WorkspaceFixture {
         files.keySet().removeIf(other -> other.startsWith(path + "/") || other.equals(path));
         switch (random.nextInt(6)) {
           case 3 -> files.put(directory + "/" + random.nextInt(10) + "-added", "file:" + round);
-          case 4 -> files.keySet().removeIf(other -> other.startsWith(directory + "/") && !directory.startsWith("t0"));
+          case 4 ->
+              files
+                  .keySet()
+                  .removeIf(
+                      other -> other.startsWith(directory + "/") && !directory.startsWith("t0"));
           case 0 -> files.put(path, "executable:" + round);
           case 1 -> files.put(path + "/new/below", "file:" + round);
           case 2 -> files.put(directory + "-new/a", "symlink:" + round);

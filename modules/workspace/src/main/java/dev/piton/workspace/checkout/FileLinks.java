@@ -1,8 +1,5 @@
 package dev.piton.workspace.checkout;
 
-import dev.piton.workspace.state.FileStatuses;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.model.FileMode;
@@ -13,9 +10,9 @@ import dev.piton.workspace.files.FilePipeline;
 import dev.piton.workspace.files.FileStatus;
 import dev.piton.workspace.files.SystemCallException;
 import dev.piton.workspace.state.EntrySpool;
+import dev.piton.workspace.state.FileStatuses;
 import dev.piton.workspace.state.IndexEntry;
 import dev.piton.workspace.state.IndexReader;
-import dev.piton.workspace.state.Layout;
 import dev.piton.workspace.state.LockedWorkspace;
 import dev.piton.workspace.state.StatusUpdates;
 import dev.piton.workspace.state.TreeListing;
@@ -25,6 +22,8 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** Gives files a second name in a staged tree. */
 final class FileLinks {
@@ -63,7 +62,8 @@ final class FileLinks {
       return Long.MIN_VALUE;
     }
     long clockNanos = workspace.readClockNanos();
-    visitStatuses(staging, entries, (entry, status) -> output.appendEntry(entry.withContentStatus(status)));
+    visitStatuses(
+        staging, entries, (entry, status) -> output.appendEntry(entry.withContentStatus(status)));
     return workspace.awaitClockAfter(clockNanos);
   }
 
@@ -100,7 +100,9 @@ final class FileLinks {
                   entries,
                   file -> {
                     FileStatus status = file.getStatus();
-                    if (status != null && file.isUnchanged() && !file.getEntry().version().isSubtree()) {
+                    if (status != null
+                        && file.isUnchanged()
+                        && !file.getEntry().version().isSubtree()) {
                       visitor.accept(file.getEntry(), status);
                     }
                   }));
@@ -128,7 +130,9 @@ final class FileLinks {
 
   /** {@code files} passes each unchanged file to its argument, in order. */
   private static void rewriteIndex(
-      LockedWorkspace published, long clockNanos, Consumer<BiConsumer<IndexEntry, FileStatus>> files) {
+      LockedWorkspace published,
+      long clockNanos,
+      Consumer<BiConsumer<IndexEntry, FileStatus>> files) {
     try {
       WorkspaceState state = requireNonNull(published.recoverState());
       try (IndexReader index = published.reopenIndex(state)) {

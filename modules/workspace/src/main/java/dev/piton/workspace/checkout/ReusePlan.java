@@ -1,24 +1,24 @@
 package dev.piton.workspace.checkout;
 
-import dev.piton.workspace.state.Layout;
-import dev.piton.model.PitonException;
-import dev.piton.workspace.files.SystemCallException;
-import dev.piton.workspace.files.FilePipeline;
-import java.util.function.Predicate;
 import dev.piton.api.Repository;
+import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
+import dev.piton.workspace.files.FilePipeline;
 import dev.piton.workspace.files.FileStatus;
 import dev.piton.workspace.files.MemoryCharge;
+import dev.piton.workspace.files.SystemCallException;
 import dev.piton.workspace.state.EntryCursor;
 import dev.piton.workspace.state.EntrySpool;
 import dev.piton.workspace.state.FileVersion;
 import dev.piton.workspace.state.IndexEntry;
+import dev.piton.workspace.state.Layout;
 import dev.piton.workspace.state.LockedWorkspace;
 import dev.piton.workspace.state.TreeListing;
 import dev.piton.workspace.state.WorkspaceException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
@@ -71,7 +71,8 @@ final class ReusePlan implements AutoCloseable {
   }
 
   /** Fills the lists. {@code clockNanos} is the file system's time before this scan. */
-  TreeListing compareFiles(Iterator<IndexEntry> oldEntries, Predicate<RepositoryPath> isListed, long clockNanos) {
+  TreeListing compareFiles(
+      Iterator<IndexEntry> oldEntries, Predicate<RepositoryPath> isListed, long clockNanos) {
     listedDirectories = isListed;
     int userId = workspace.getRoot().getEffectiveUserId();
     EntryCursor newEntries = new EntryCursor(target.getEntries());
@@ -188,7 +189,10 @@ final class ReusePlan implements AutoCloseable {
         .noneMatch(entry -> entry.version().isSubtree());
   }
 
-  /** Returns whether the user owns every directory of the plan, and none of its paths is a mount point. */
+  /**
+   * Returns whether the user owns every directory of the plan, and none of its paths is a mount
+   * point.
+   */
   boolean isWritable() {
     if (hasForeignDirectory || !mountPoints.isEmpty()) {
       return false;

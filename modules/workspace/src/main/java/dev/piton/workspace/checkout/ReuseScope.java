@@ -1,7 +1,5 @@
 package dev.piton.workspace.checkout;
 
-import dev.piton.workspace.state.IndexSummary;
-import java.util.TreeSet;
 import dev.piton.api.Repository;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
@@ -13,11 +11,13 @@ import dev.piton.workspace.files.MemoryCharge;
 import dev.piton.workspace.state.Base;
 import dev.piton.workspace.state.DirtyDirectories;
 import dev.piton.workspace.state.IndexReader;
+import dev.piton.workspace.state.IndexSummary;
 import dev.piton.workspace.state.Layout;
 import dev.piton.workspace.state.LockedWorkspace;
 import dev.piton.workspace.state.WorkspaceState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**

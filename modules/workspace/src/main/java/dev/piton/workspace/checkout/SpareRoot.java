@@ -1,6 +1,5 @@
 package dev.piton.workspace.checkout;
 
-import dev.piton.workspace.state.EntryCursor;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.piton.model.Digest;
@@ -10,6 +9,7 @@ import dev.piton.workspace.files.DirectoryCursor;
 import dev.piton.workspace.files.FilePipeline;
 import dev.piton.workspace.files.FileStatus;
 import dev.piton.workspace.files.MemoryCharge;
+import dev.piton.workspace.state.EntryCursor;
 import dev.piton.workspace.state.EntrySpool;
 import dev.piton.workspace.state.IndexEntry;
 import dev.piton.workspace.state.Layout;
@@ -22,8 +22,8 @@ import java.util.List;
 
 /**
  * A large workspace's substitute, which is kept in the staging container for its next checkout.
- * That then links only what has changed. Unless its {@link SpareStamp} holds, it is compared like the
- * workspace.
+ * That then links only what has changed. Unless its {@link SpareStamp} holds, it is compared like
+ * the workspace.
  */
 final class SpareRoot {
   private static final String NAME_PREFIX = "spare-";
@@ -66,6 +66,7 @@ final class SpareRoot {
   /** Lets the next cleanup remove the spare of {@code owner}, if it has one. */
   static void disownSpare(LockedWorkspace owner) {
     owner.getMetadata().removeFile(OWNER);
+    owner.getMetadata().removeFile(SpareStamp.FILE_NAME);
   }
 
   /**
@@ -84,8 +85,8 @@ final class SpareRoot {
   }
 
   /**
-   * Removes from {@code spare} whatever is not a link to one of {@link ReusePlan#linked}, and adds the others
-   * of those to {@code missing}.
+   * Removes from {@code spare} whatever is not a link to one of {@link ReusePlan#linked}, and adds
+   * the others of those to {@code missing}.
    */
   static void removeStaleFiles(
       Directory spare, LockedWorkspace workspace, ReusePlan plan, EntrySpool missing) {

@@ -1,6 +1,5 @@
 package dev.piton.workspace.checkout;
 
-import dev.piton.workspace.state.DirectoryWalk;
 import dev.piton.model.CorruptDataException;
 import dev.piton.model.Decoder;
 import dev.piton.model.Encoder;
@@ -10,6 +9,7 @@ import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.FilePipeline;
 import dev.piton.workspace.files.MemoryCharge;
 import dev.piton.workspace.files.OpenFile;
+import dev.piton.workspace.state.DirectoryWalk;
 import dev.piton.workspace.state.IndexEntry;
 import dev.piton.workspace.state.IndexReader;
 import dev.piton.workspace.state.Layout;
@@ -26,12 +26,11 @@ import org.jspecify.annotations.Nullable;
  * @param rootHash of the root's inode and children, since an exchange sets its own change time
  */
 record SpareStamp(long clockNanos, long rootHash) {
-  private static final String FILE_NAME = "spare-stamp";
+  static final String FILE_NAME = "spare-stamp";
 
   /** {@code spare} is complete, and no path leads to it. */
   static SpareStamp create(Directory spare, LockedWorkspace workspace) {
-    return new SpareStamp(
-        workspace.awaitClockAfter(workspace.readClockNanos()), hashRoot(spare));
+    return new SpareStamp(workspace.awaitClockAfter(workspace.readClockNanos()), hashRoot(spare));
   }
 
   private static long hashRoot(Directory spare) {
@@ -52,24 +51,30 @@ record SpareStamp(long clockNanos, long rootHash) {
   boolean matchesTree(Directory spare, IndexReader index) {
     AtomicLong unconfirmedCount = new AtomicLong();
     try (FilePipeline pipeline = spare.openPipeline()) {
-      DirectoryWalk.visitDirectories(index, path -> {
-        unconfirmedCount.incrementAndGet();
-        pipeline.readStatus(
-            path,
-            status -> {
-              if (status.isDirectory() && !status.isMountRoot() && status.changedNanos() < clockNanos) {
-                unconfirmedCount.decrementAndGet();
-              }
-            });
-      });
+      DirectoryWalk.visitDirectories(
+          index,
+          path -> {
+            unconfirmedCount.incrementAndGet();
+            pipeline.readStatus(
+                path,
+                status -> {
+                  if (status.isDirectory()
+                      && !status.isMountRoot()
+                      && status.changedNanos() < clockNanos) {
+                    unconfirmedCount.decrementAndGet();
+                  }
+                });
+          });
       pipeline.flush();
     }
     return unconfirmedCount.get() == 0 && hashRoot(spare) == rootHash;
   }
 
-  /** Records that the spare has the inodes of the workspace's current index. */
+  /**
+   * Follows {@link SpareRoot#markRetired}, and records that the spare has the inodes of the
+   * workspace's current index.
+   */
   void saveStamp(LockedWorkspace workspace) {
-    workspace.getMetadata().removeFile(FILE_NAME);
     byte[] bytes =
         new Encoder()
             .writeVarint(readIndexFingerprint(workspace))

@@ -1,12 +1,12 @@
 package dev.piton.workspace.checkout;
 
-import dev.piton.workspace.state.IndexReader;
 import dev.piton.model.PitonException;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.Errno;
 import dev.piton.workspace.files.FileStatus;
 import dev.piton.workspace.files.SystemCallException;
 import dev.piton.workspace.state.DisplacedTree;
+import dev.piton.workspace.state.IndexReader;
 import dev.piton.workspace.state.Layout;
 import dev.piton.workspace.state.LockedWorkspace;
 import dev.piton.workspace.state.RootExchange;

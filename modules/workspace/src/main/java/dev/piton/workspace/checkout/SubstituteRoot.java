@@ -1,9 +1,6 @@
 package dev.piton.workspace.checkout;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.piton.model.RepositoryPath;
-import dev.piton.workspace.files.Directories;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.DirectoryAccess;
 import dev.piton.workspace.files.DirectoryCursor;
@@ -20,7 +17,6 @@ import dev.piton.workspace.state.LockedWorkspace;
 import dev.piton.workspace.state.RootExchange;
 import dev.piton.workspace.state.Transaction;
 import dev.piton.workspace.state.TreeListing;
-import dev.piton.workspace.state.WorkspaceState;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -32,7 +28,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Applies a transaction, whose intent is recorded, behind a substitute; see {@link RootExchange}. A
@@ -162,13 +157,22 @@ final class SubstituteRoot {
       MemoryCharge.holdTransientBytes(
           2
               * TreeListing.scanFiles(
-                      root, workspace.getExecutableBit(), entries, _ -> true, listener, (_, _) -> {})
+                      root,
+                      workspace.getExecutableBit(),
+                      entries,
+                      _ -> true,
+                      listener,
+                      (_, _) -> {})
                   .getPeakBytes());
     }
   }
 
   private boolean linkChanges(
-      Directory substitute, Directory metadata, ReusePlan plan, boolean isStamped, EntrySpool relinked) {
+      Directory substitute,
+      Directory metadata,
+      ReusePlan plan,
+      boolean isStamped,
+      EntrySpool relinked) {
     Directory root = workspace.getRoot();
     if (!isStamped
         && !matchesEveryAccess(

@@ -52,7 +52,8 @@ final class UntrackedFiles {
       TreeListing listing,
       @Nullable IgnoreRules keptFileRules,
       Iterable<IndexEntry> incomingFiles) {
-    if (listing.getUntrackedFiles().stream().anyMatch(file -> !file.getPathText().equals(Layout.METADATA))) {
+    if (listing.getUntrackedFiles().stream()
+        .anyMatch(file -> !file.getPathText().equals(Layout.METADATA))) {
       NavigableSet<RepositoryPath> paths = collectPaths(listing.getUntrackedFiles());
       for (IndexEntry file : incomingFiles) {
         RepositoryPath previous = paths.floor(file.path());

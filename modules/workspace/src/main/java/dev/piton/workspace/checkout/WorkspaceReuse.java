@@ -2,7 +2,6 @@ package dev.piton.workspace.checkout;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.piton.api.Deadline;
 import dev.piton.api.Repository;
 import dev.piton.api.RequestContext;
 import dev.piton.api.Revision;
@@ -32,7 +31,6 @@ import dev.piton.workspace.state.Transaction;
 import dev.piton.workspace.state.TreeListing;
 import dev.piton.workspace.state.WorkspaceException;
 import dev.piton.workspace.state.WorkspaceState;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -44,7 +42,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -125,12 +122,16 @@ final class WorkspaceReuse {
     if (scope != null) {
       plan.close();
       scope.listFiles(repository, plan.target);
-      listing = plan.compareFiles(plan.target.getUncorrectedEntries().iterator(), scope::isListed, startNanos);
+      listing =
+          plan.compareFiles(
+              plan.target.getUncorrectedEntries().iterator(), scope::isListed, startNanos);
     } else {
       try (IndexReader index = state == null ? null : workspace.reopenIndex(state)) {
         listing =
             plan.compareFiles(
-                index == null ? Collections.emptyIterator() : index.iterateEntries(), _ -> true, startNanos);
+                index == null ? Collections.emptyIterator() : index.iterateEntries(),
+                _ -> true,
+                startNanos);
       }
     }
     scanBytes = listing.getPeakBytes();
@@ -318,7 +319,9 @@ final class WorkspaceReuse {
       }
       SpareStamp stamp = spare == null ? null : spare.findRetiredStamp();
       if (isSubstituted) {
-        finishExchange(workspace, isSpareStamped && stamp != null && relinked.getCount() == 0 ? List.of() : plan.linked);
+        finishExchange(
+            workspace,
+            isSpareStamped && stamp != null && relinked.getCount() == 0 ? List.of() : plan.linked);
       } else {
         transaction.applyIntent();
       }

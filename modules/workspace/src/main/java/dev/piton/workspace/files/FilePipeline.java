@@ -71,8 +71,8 @@ public interface FilePipeline extends AutoCloseable {
   void readStatus(RepositoryPath path, Consumer<FileStatus> listener);
 
   /**
-   * Renames {@code sourcePath} in {@code source} to {@code path}, which must be absent in an existing
-   * directory. Reports only a success, which a launcher of 0.6.0 never has.
+   * Renames {@code sourcePath} in {@code source} to {@code path}, which must be absent in an
+   * existing directory. Reports only a success, which a launcher of 0.6.0 never has.
    */
   void tryMove(Directory source, RepositoryPath sourcePath, RepositoryPath path, Runnable listener);
 

@@ -109,7 +109,8 @@ public record FileStatus(
   /** Returns a hash of the inode as the child {@code name}. A sum of such hashes is one too. */
   public long hashInode(String name) {
     byte[] bytes = FileNames.encodeName(name);
-    return mixValue(mixValue(ExpectedChildren.hashName(bytes, 0, bytes.length), inode), createdNanos);
+    return mixValue(
+        mixValue(ExpectedChildren.hashName(bytes, 0, bytes.length), inode), createdNanos);
   }
 
   // The finalizer of SplitMix64.

@@ -181,7 +181,10 @@ final class NativePipeline implements FilePipeline {
             return from != null
                     && to != null
                     && from.invokeRename(
-                            sourcePath.getName(), to, path.getName(), Directory.RenameMode.NO_REPLACE)
+                            sourcePath.getName(),
+                            to,
+                            path.getName(),
+                            Directory.RenameMode.NO_REPLACE)
                         == 0
                 ? listener
                 : () -> {};

@@ -1,16 +1,14 @@
 package dev.piton.workspace.state;
 
-import java.util.List;
 import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.DirectoryAccess;
 import dev.piton.workspace.files.ExpectedChildren;
-import dev.piton.workspace.files.FileNames;
 import dev.piton.workspace.files.FilePipeline;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,7 +59,8 @@ public final class DirtyDirectories {
           index,
           new DirectoryWalk.Visitor() {
             @Override
-            public void enterDirectory(RepositoryPath path, IndexRecord record, int start, int end) {
+            public void enterDirectory(
+                RepositoryPath path, IndexRecord record, int start, int end) {
               levels.getLast().addDirectory(record.getPathBytes(), start, end);
               levels.add(new ExpectedChildren(seed));
             }
@@ -69,10 +68,16 @@ public final class DirtyDirectories {
             @Override
             public void visitFile(IndexRecord record) {
               long fingerprint =
-                  needsInodes && !record.hasInode() ? IndexEntry.NO_FINGERPRINT : record.getFingerprint();
+                  needsInodes && !record.hasInode()
+                      ? IndexEntry.NO_FINGERPRINT
+                      : record.getFingerprint();
               levels
                   .getLast()
-                  .addFile(record.getPathBytes(), record.getNameStart(), record.getPathLength(), fingerprint);
+                  .addFile(
+                      record.getPathBytes(),
+                      record.getNameStart(),
+                      record.getPathLength(),
+                      fingerprint);
             }
 
             @Override
@@ -86,7 +91,10 @@ public final class DirtyDirectories {
   }
 
   private void submitDirectory(
-      RepositoryPath path, ExpectedChildren children, FilePipeline pipeline, @Nullable DirectoryAccess access) {
+      RepositoryPath path,
+      ExpectedChildren children,
+      FilePipeline pipeline,
+      @Nullable DirectoryAccess access) {
     WorkspaceException.checkNotInterrupted();
     pipeline.compareDirectory(
         path,

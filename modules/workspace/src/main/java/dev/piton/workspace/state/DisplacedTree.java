@@ -10,7 +10,6 @@ import dev.piton.workspace.files.FilePipeline;
 import dev.piton.workspace.files.MemoryCharge;
 import dev.piton.workspace.files.SystemCallException;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
 /**
@@ -42,7 +41,9 @@ public final class DisplacedTree {
     }
   }
 
-  /** Records that a substitute holds the files of its own index, which is rarely needed as a list. */
+  /**
+   * Records that a substitute holds the files of its own index, which is rarely needed as a list.
+   */
   public static void deferList(Directory metadata) {
     metadata.createFile(DEFERRED_LIST, false).close();
   }

@@ -21,7 +21,10 @@ public record FileVersion(FileMode mode, BlobId blob, long sizeBytes) {
   public static final FileVersion SUBMODULE =
       new FileVersion(FileMode.SUBMODULE, new BlobId(new Digest(0, 0, 0, 0)), 0);
 
-  /** Stands for the {@code fileCount} entries of an index that start at a path; see {@link IndexSummary}. */
+  /**
+   * Stands for the {@code fileCount} entries of an index that start at a path; see {@link
+   * IndexSummary}.
+   */
   public static FileVersion ofSubtree(long fileCount) {
     return new FileVersion(FileMode.SUBMODULE, SUBMODULE.blob, fileCount);
   }

@@ -1,22 +1,22 @@
 package dev.piton.workspace.state;
 
-import dev.piton.workspace.files.FileStatus;
-import dev.piton.workspace.files.FilePipeline;
-import dev.piton.model.PitonException;
-import java.util.HashMap;
-import java.util.TreeMap;
-import java.util.Map;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import dev.piton.model.Decoder;
+import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.files.Directories;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.DirectoryCursor;
+import dev.piton.workspace.files.FilePipeline;
+import dev.piton.workspace.files.FileStatus;
 import dev.piton.workspace.files.MemoryCharge;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * The phase of a {@link Transaction} that moves the staged files into the workspace. Idempotent.
@@ -85,7 +85,9 @@ final class IncomingFiles {
             return false; // A submodule, whose path is taken.
           }
           listing.getValue().remove(Layout.METADATA);
-          listing.getValue().forEach((name, status) -> remaining.put(directory.resolve(name), status));
+          listing
+              .getValue()
+              .forEach((name, status) -> remaining.put(directory.resolve(name), status));
         }
         for (RepositoryPath path : List.copyOf(remaining.keySet())) {
           destination.tryMove(incoming, path, path, () -> remaining.remove(path));

@@ -1,10 +1,5 @@
 package dev.piton.workspace.state;
 
-import dev.piton.workspace.files.Directories;
-import java.util.function.Consumer;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -12,13 +7,13 @@ import dev.piton.model.CorruptDataException;
 import dev.piton.model.Decoder;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeDiff;
+import dev.piton.workspace.files.Directories;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.OpenFile;
 import java.nio.ByteBuffer;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**

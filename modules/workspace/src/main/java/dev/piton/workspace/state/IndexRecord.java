@@ -1,12 +1,12 @@
 package dev.piton.workspace.state;
 
-import dev.piton.workspace.files.FileNames;
 import dev.piton.model.CorruptDataException;
-import dev.piton.model.FileMode;
 import dev.piton.model.Decoder;
 import dev.piton.model.Digest;
 import dev.piton.model.Encoder;
+import dev.piton.model.FileMode;
 import dev.piton.model.RepositoryPath;
+import dev.piton.workspace.files.FileNames;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -118,7 +118,10 @@ final class IndexRecord {
       parent = decodePath(parentLength);
     }
     return new IndexEntry(
-        parent.resolve(body.readString()), FileVersion.readFrom(body), getFingerprint(), getInode());
+        parent.resolve(body.readString()),
+        FileVersion.readFrom(body),
+        getFingerprint(),
+        getInode());
   }
 
   private RepositoryPath decodePath(int length) {

@@ -61,13 +61,15 @@ public final class IndexWriter implements AutoCloseable {
   }
 
   void appendRecord(IndexRecord record) {
-    beginEntry(record.getPathBytes(), record.getParentLength(), record.getPathLength(), record.hasInode());
+    beginEntry(
+        record.getPathBytes(), record.getParentLength(), record.getPathLength(), record.hasInode());
     record.writeFields(block);
     writeBlockIfFull();
   }
 
   void appendRecord(IndexRecord record, long fingerprint, Inode inode) {
-    beginEntry(record.getPathBytes(), record.getParentLength(), record.getPathLength(), isStored(inode));
+    beginEntry(
+        record.getPathBytes(), record.getParentLength(), record.getPathLength(), isStored(inode));
     record.writeBody(block);
     finishEntry(fingerprint, inode);
   }
@@ -84,8 +86,7 @@ public final class IndexWriter implements AutoCloseable {
     }
     boolean hasSameParent = Arrays.equals(path, 0, parentLength, parent, 0, parent.length);
     putVarint(
-        (hasSameParent ? 0 : IndexRecord.FLAG_PARENT)
-            | (hasInode ? IndexRecord.FLAG_INODE : 0));
+        (hasSameParent ? 0 : IndexRecord.FLAG_PARENT) | (hasInode ? IndexRecord.FLAG_INODE : 0));
     if (!hasSameParent) {
       parent = Arrays.copyOf(path, parentLength);
       putVarint(parentLength);

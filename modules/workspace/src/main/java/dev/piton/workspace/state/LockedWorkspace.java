@@ -1,9 +1,9 @@
 package dev.piton.workspace.state;
 
-import dev.piton.api.Deadline;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.api.Deadline;
 import dev.piton.api.Repository;
 import dev.piton.api.Walker;
 import dev.piton.api.Want;

@@ -1,14 +1,5 @@
 package dev.piton.workspace.state;
 
-import dev.piton.workspace.files.FilePipeline;
-import java.util.TreeSet;
-import java.util.NavigableSet;
-import java.util.Collection;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.model.RepositoryPath;
@@ -16,8 +7,17 @@ import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.Directory.RenameMode;
 import dev.piton.workspace.files.DirectoryCursor;
 import dev.piton.workspace.files.Errno;
+import dev.piton.workspace.files.FilePipeline;
 import dev.piton.workspace.files.FileStatus;
 import dev.piton.workspace.files.SystemCallException;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +33,7 @@ final class OutgoingFiles {
 
   private final LockedWorkspace workspace;
   private final Directory intent;
-  
+
   /** Whether an earlier attempt may have left detached files. */
   private final boolean isResumed;
 
@@ -73,13 +73,15 @@ final class OutgoingFiles {
       }
       DiscardedFiles.removeFiles(workspace, intent, isRecovery);
       boolean isResumed =
-          isRecovery || intent.listNames().stream().anyMatch(name -> name.startsWith(DETACHED_PREFIX));
+          isRecovery
+              || intent.listNames().stream().anyMatch(name -> name.startsWith(DETACHED_PREFIX));
       OutgoingFiles files = new OutgoingFiles(workspace, intent, isResumed);
       for (long position = 0; outgoing.peekEntry() != null; ) {
         Map<RepositoryPath, IndexEntry> batch = new LinkedHashMap<>();
         while (batch.size() < BATCH_FILE_COUNT && outgoing.peekEntry() != null) {
           batch.put(
-              RepositoryPath.of(DETACHED_PREFIX + position++), requireNonNull(outgoing.readEntry()));
+              RepositoryPath.of(DETACHED_PREFIX + position++),
+              requireNonNull(outgoing.readEntry()));
         }
         files.removeBatch(batch, cursor);
         files.removeEmptyParents(batch.values(), incoming, cursor, incomingCursor);
@@ -166,7 +168,8 @@ final class OutgoingFiles {
     Map<RepositoryPath, FileStatus> staged = FileStatuses.readAll(incoming, parents);
     for (RepositoryPath parent : parents) {
       FileStatus status = staged.get(parent);
-      if ((status == null || !status.isDirectory()) && incomingCursor.findDirectory(parent) == null) {
+      if ((status == null || !status.isDirectory())
+          && incomingCursor.findDirectory(parent) == null) {
         cursor.findDirectory(parent);
         RepositoryPath path = cursor.getPath();
         while (path.isBelow(incomingCursor.getPath())

@@ -96,9 +96,11 @@ public final class Transaction implements AutoCloseable {
     applyIntent();
   }
 
-  /** The first half of {@link #commit}, which changes no file of the workspace yet. With {@code
+  /**
+   * The first half of {@link #commit}, which changes no file of the workspace yet. With {@code
    * isChecked}, the caller has seen that the user owns every directory that changes, and that no
-   * path is a mount point. */
+   * path is a mount point.
+   */
   public void recordIntent(boolean isDurable, boolean isChecked, Consumer<IndexWriter> outgoing) {
     writeIntent(isDurable, outgoing);
     if (!isChecked) {

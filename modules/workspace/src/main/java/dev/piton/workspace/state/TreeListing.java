@@ -1,6 +1,5 @@
 package dev.piton.workspace.state;
 
-import java.util.function.Predicate;
 import dev.piton.model.FileMode;
 import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.files.Directory;
@@ -21,6 +20,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,7 +91,8 @@ public final class TreeListing {
 
   private long peakBytes;
 
-  private TreeListing(Directory root, ExecutableBit executableBit, Predicate<RepositoryPath> isListed) {
+  private TreeListing(
+      Directory root, ExecutableBit executableBit, Predicate<RepositoryPath> isListed) {
     this.isListed = isListed;
     this.root = root;
     this.executableBit = executableBit;
@@ -101,8 +102,8 @@ public final class TreeListing {
    * Compares the disk below {@code root} with {@code entries}, which are in order. A file is not
    * read if it has its entry's fingerprint, and a {@link FileVersion#ofSubtree} is not entered.
    *
-   * @param isListed rejects the directories that are known to have no untracked child, in which only
-   *     the paths of {@code entries} are read
+   * @param isListed rejects the directories that are known to have no untracked child, in which
+   *     only the paths of {@code entries} are read
    * @param fileListener receives one element for each entry, in order
    * @param directoryListener receives, in order, the submodules and the directories above an entry
    *     that exist, but not the root
