@@ -22,7 +22,12 @@ public interface ObjectSource extends TreeSource {
    */
   void fetch(List<Want> wants, Consumer<StoredObject> sink);
 
-  /** As {@link #fetch}, for a large response that no job waits for. */
+  /** As {@link #fetch}, for a response of megabytes, behind which small ones must not queue. */
+  default void fetchLarge(List<Want> wants, Consumer<StoredObject> sink) {
+    fetch(wants, sink);
+  }
+
+  /** As {@link #fetchLarge}, for a response that no job waits for. */
   default void preload(List<Want> wants, Consumer<StoredObject> sink) {
     fetch(wants, sink);
   }

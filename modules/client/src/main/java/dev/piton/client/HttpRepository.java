@@ -146,6 +146,11 @@ public class HttpRepository implements Repository, FeedSource {
   }
 
   @Override
+  public void fetchLarge(List<Want> wants, Consumer<StoredObject> sink) {
+    readFetch(Call.Kind.LARGE_FETCH, CallExecutor.STALL_TIMEOUT, wants, sink);
+  }
+
+  @Override
   public void preload(List<Want> wants, Consumer<StoredObject> sink) {
     readFetch(Call.Kind.PRELOAD, router.getOptions().timeout(), wants, sink);
   }

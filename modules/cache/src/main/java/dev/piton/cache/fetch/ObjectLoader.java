@@ -230,10 +230,12 @@ public final class ObjectLoader {
               upstream.recordObject(object);
               response.addObject(objects.verifyObject(object));
             };
-        if (delivery.isPreload() && batch.isStream) {
+        if (!batch.isStream) {
+          source.fetch(wants, sink);
+        } else if (delivery.isPreload()) {
           source.preload(wants, sink);
         } else {
-          source.fetch(wants, sink);
+          source.fetchLarge(wants, sink);
         }
         // Ends the offer after a response without objects.
         context.reclaimSlot();

@@ -1,5 +1,6 @@
 package dev.piton.cache.fetch;
 
+import java.util.function.Consumer;
 import static dev.piton.cache.CacheFixtures.awaitLatch;
 import static dev.piton.cache.CacheFixtures.createLargeFiles;
 import static dev.piton.cache.CacheFixtures.createWalk;
@@ -72,6 +73,27 @@ class LargeFetchTest {
       assertThat(fetchIds(host, walk)).isEqualTo(fetchIds(origin, walk));
       assertThat(host.getStatus().upstreamRequests()).isEqualTo(1 + 3);
       assertThat(host.getStatus().upstreamBytes()).isLessThan(loadedBytes * 5 / 4);
+    }
+  }
+
+  @Test
+  void onlyAMissOfMegabytesIsALargeFetch() {
+    AtomicInteger largeCount = new AtomicInteger();
+    InMemoryRepository upstream =
+        new InMemoryRepository() {
+          @Override
+          public void fetchLarge(List<Want> wants, Consumer<StoredObject> sink) {
+            largeCount.incrementAndGet();
+            fetch(wants, sink);
+          }
+        };
+    Tip tip = upstream.landFiles(createLargeFiles(1000, 1, random));
+    try (HostCache host = HostCache.open(upstream, new CacheOptions(1 << 20, directory, 1 << 30))) {
+      fetchIds(host, createWalk(tip, "src/m0/p0"));
+      assertThat(largeCount).hasValue(0);
+
+      fetchIds(host, createWalk(tip, "src"));
+      assertThat(largeCount).hasValue(1);
     }
   }
 

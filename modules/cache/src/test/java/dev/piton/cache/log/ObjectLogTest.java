@@ -187,6 +187,35 @@ class ObjectLogTest {
     }
   }
 
+  @Property(tries = 20, seed = "5")
+  void batchesBesideAppendsAreCompleteAndLoseNothing(@ForAll long seed) throws IOException {
+    random.setSeed(seed);
+    directory = Files.createTempDirectory("object-log");
+    List<StoredObject> objects = new ArrayList<>();
+    try (ObjectLog log = openLog()) {
+      while (objects.size() < 300) {
+        objects.add(appendBlob(log, 1 + random.nextInt(20_000)));
+        List<StoredObject> expected = new ArrayList<>();
+        FrameBatch batch = new FrameBatch();
+        for (int index = random.nextInt(objects.size());
+            index < objects.size();
+            index += random.nextBoolean() ? 1 : random.nextInt(60)) {
+          StoredObject object = objects.get(index);
+          expected.add(object);
+          if (random.nextInt(8) == 0) {
+            batch.addObject(object);
+          } else {
+            assertThat(log.addToBatch(LogKey.ofObject(object.id()), batch)).isTrue();
+          }
+        }
+        // A read may exceed its timeout on a saturated machine.
+        waitUntil(() -> Arrays.equals(log.readBatch(batch, _ -> {}), Run.ofObjects(expected).bytes));
+      }
+      assertThat(objects).allMatch(object -> log.findSize(LogKey.ofObject(object.id())) > 0);
+    }
+    FileOperations.deleteRecursively(directory);
+  }
+
   @Test
   void entryThatNamesAnotherObjectsFrameIsAMiss() {
     try (ObjectLog log = openLog()) {

@@ -44,8 +44,9 @@ public record Call(
     DRAFT_WRITE(TrafficClass.CONTROL, true),
     LONG_POLL(TrafficClass.CONTROL, false),
     FETCH(TrafficClass.FETCH, true),
+    LARGE_FETCH(TrafficClass.BULK, true),
     /** A fetch that fills a cache. It stays with a near node that is only slow. */
-    PRELOAD(TrafficClass.FETCH, false),
+    PRELOAD(TrafficClass.BULK, false),
     QUERY(TrafficClass.FETCH, true),
     WATCH(TrafficClass.BULK, true),
     FEED(TrafficClass.FEED, false),

@@ -1,5 +1,9 @@
 package dev.piton.sim.bench;
 
+import dev.piton.model.StoredObject;
+import dev.piton.api.Walker;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.zip.CRC32C;
 import dev.piton.api.Deadline;
 import dev.piton.api.Want;
 import dev.piton.client.HttpTransport;
@@ -35,9 +39,6 @@ final class RegionFetchBenchmark implements AutoCloseable {
   /** With 1,000 jobs, twice the calls after which C2 compiles a method. */
   private static final int WARM_UP_ROUND_COUNT = 30;
 
-  /** So few jobs fit in the heap of any version. */
-  private static final int HOT_JOB_COUNT = 50;
-
   /** The jobs between two drops of the page cache. So few share almost no file. */
   private static final int UNCACHED_JOB_COUNT = 100;
 
@@ -63,30 +64,28 @@ final class RegionFetchBenchmark implements AutoCloseable {
    * seconds, which includes the compilers.
    */
   Figure warmUp(List<CheckoutJob> jobs, ChangesetId tip) throws IOException, InterruptedException {
-    Figure start = measureUncached("piton_first_seconds", jobs, tip);
+    Figure start = measureUncached("piton_first_seconds", jobs, (client, job) -> checkOut(client, job, tip));
     for (int round = 0; round < WARM_UP_ROUND_COUNT; round++) {
       cluster.dropPageCache(Role.REGION);
-      Tasks.runAll(jobs, CLIENT_COUNT, job -> discardFetch(job.paths(), tip));
+      Tasks.runAll(jobs, CLIENT_COUNT, job -> discardFetch(job, tip));
     }
     cluster.waitUntilIdle(Role.REGION);
     return start;
   }
 
-  private void discardFetch(List<String> paths, ChangesetId tip) {
-    PathSelection selection = PathSelection.of(paths.stream().map(RepositoryPath::of).toList());
-    clients
-        .get(ThreadLocalRandom.current().nextInt(CLIENT_COUNT))
-        .fetch(List.of(new Want.Walk(tip, selection, Want.Depth.CONTENT)), _ -> {});
+  private void discardFetch(CheckoutJob job, ChangesetId tip) {
+    pickClient().fetch(createWants(job, tip), _ -> {});
   }
 
-  /**
-   * Times small jobs whose connections also carry large fetches, which are read without a pause.
+/**
+   * Times small jobs whose clients also make large fetches, which are read without a pause.
    */
   Comparison compareLatencies(List<CheckoutJob> jobs, CheckoutJob largeJob, ChangesetId tip)
       throws IOException, InterruptedException {
     Duration time = duration.dividedBy(2);
+    JobRunner runner = createComparer(jobs, tip);
     Meter alone = new Meter();
-    alone.runJobs(jobs, tip, time, Integer.MAX_VALUE);
+    alone.runJobs(jobs, runner, time, Integer.MAX_VALUE);
     Figure aloneFigure = Figure.ofMedian(alone.latencies, "piton_alone");
     Meter beside = new Meter();
     Deadline end = Deadline.after(time);
@@ -94,14 +93,14 @@ final class RegionFetchBenchmark implements AutoCloseable {
       Runnable load =
           () -> {
             while (!end.isExpired()) {
-              discardFetch(largeJob.paths(), tip);
+              pickClient().fetchLarge(createWants(largeJob, tip), _ -> {});
             }
           };
       List<CompletableFuture<Void>> loads =
           Stream.generate(() -> CompletableFuture.runAsync(load, executor))
               .limit(CLIENT_COUNT)
               .toList();
-      beside.runJobs(jobs, tip, time, Integer.MAX_VALUE);
+      beside.runJobs(jobs, runner, time, Integer.MAX_VALUE);
       loads.forEach(CompletableFuture::join);
     }
     double sizeBytes =
@@ -115,32 +114,92 @@ final class RegionFetchBenchmark implements AutoCloseable {
 
   Comparison compareFetches(String name, List<CheckoutJob> jobs, ChangesetId tip)
       throws IOException, InterruptedException {
-    Figure disk = measureUncached("piton", jobs, tip);
-    Figure pageCache = measureCached("piton_page_cache", jobs, tip);
-    Figure hot = measureCached("piton_hot_set", jobs.subList(0, HOT_JOB_COUNT), tip);
+    JobRunner verifier = (client, job) -> checkOut(client, job, tip);
+    Figure disk = measureUncached("piton", jobs, verifier);
+    // This also brings every job into the page cache.
+    JobRunner comparer = createComparer(jobs, tip);
+    Figure pageCache = measureCached("piton_page_cache", jobs, verifier);
+    Figure busyPageCache = measureCached("piton_busy_page_cache", jobs, comparer);
+    Figure busy = measureUncached("piton_busy", jobs, comparer);
     double responseBytes = 1000 * Objects.requireNonNull(pageCache.details().get("response_kb"));
     Figure tls = LowerBounds.measureTls(tlsContext, (int) responseBytes);
-    return Comparison.of(name, "per region CPU second", disk, List.of(pageCache, hot, tls));
+    return Comparison.of(
+        name, "per region CPU second", disk, List.of(pageCache, busy, busyPageCache, tls));
   }
 
-  private Figure measureCached(String method, List<CheckoutJob> jobs, ChangesetId tip)
+  private static void checkOut(PitonClient client, CheckoutJob job, ChangesetId tip)
+      throws IOException, InterruptedException {
+    job.checkDigest("piton", ColdHostBenchmark.digestCheckout(client, job.paths(), tip));
+  }
+
+  /**
+   * Clients that hash every file leave the node idle between fetches. This one compares each
+   * response with a verified one, by a checksum.
+   */
+  private JobRunner createComparer(List<CheckoutJob> jobs, ChangesetId tip)
+      throws InterruptedException {
+    Map<CheckoutJob, Long> expected = new ConcurrentHashMap<>();
+    Tasks.runAll(
+        jobs,
+        CLIENT_COUNT,
+        job -> {
+          List<Want> wants = createWants(job, tip);
+          CRC32C checksum = new CRC32C();
+          Walker.fetchInOrder(
+              pickClient(),
+              wants,
+              object -> {
+                object.decode();
+                addObject(object, checksum);
+              });
+          expected.put(job, checksum.getValue());
+        });
+    return (client, job) -> {
+      CRC32C checksum = new CRC32C();
+      client.fetch(createWants(job, tip), object -> addObject(object, checksum));
+      if (!Objects.equals(expected.get(job), checksum.getValue())) {
+        throw new IOException("two fetches of paths=" + job.paths() + " differ");
+      }
+    };
+  }
+
+  private static void addObject(StoredObject object, CRC32C checksum) {
+    checksum.update(object.id().digest().toBytes());
+    checksum.update(object.encoded());
+  }
+
+  private static List<Want> createWants(CheckoutJob job, ChangesetId tip) {
+    PathSelection paths = PathSelection.of(job.paths().stream().map(RepositoryPath::of).toList());
+    return List.of(new Want.Walk(tip, paths, Want.Depth.CONTENT));
+  }
+
+  private PitonClient pickClient() {
+    return clients.get(ThreadLocalRandom.current().nextInt(CLIENT_COUNT));
+  }
+
+  private Figure measureCached(String method, List<CheckoutJob> jobs, JobRunner runner)
       throws IOException, InterruptedException {
     Meter meter = new Meter();
-    meter.runJobs(jobs, tip, duration, Integer.MAX_VALUE);
+    meter.runJobs(jobs, runner, duration, Integer.MAX_VALUE);
     return meter.finishFigure(method);
   }
 
-  private Figure measureUncached(String method, List<CheckoutJob> jobs, ChangesetId tip)
+  private Figure measureUncached(String method, List<CheckoutJob> jobs, JobRunner runner)
       throws IOException, InterruptedException {
     Meter meter = new Meter();
     for (long endNanos = System.nanoTime() + duration.toNanos(); System.nanoTime() < endNanos; ) {
       cluster.dropPageCache(Role.REGION);
-      meter.runJobs(jobs, tip, duration, UNCACHED_JOB_COUNT);
+      meter.runJobs(jobs, runner, duration, UNCACHED_JOB_COUNT);
     }
     return meter.finishFigure(method);
   }
 
-  /** The region cache's costs since the creation of this instance. */
+  /** Throws if the response is wrong. */
+  private interface JobRunner {
+    void runJob(PitonClient client, CheckoutJob job) throws IOException, InterruptedException;
+  }
+
+/** The region cache's costs since the creation of this instance. */
   private final class Meter {
     private final LatencyRecorder latencies = new LatencyRecorder();
     private final double startBytes = cluster.readCounter(Role.REGION, Counters.RESPONSE_BYTES);
@@ -149,7 +208,7 @@ final class RegionFetchBenchmark implements AutoCloseable {
 
     Meter() throws IOException {}
 
-    void runJobs(List<CheckoutJob> jobs, ChangesetId tip, Duration maxDuration, int maxJobCount)
+    void runJobs(List<CheckoutJob> jobs, JobRunner runner, Duration maxDuration, int maxJobCount)
         throws IOException, InterruptedException {
       AtomicInteger remainingCount = new AtomicInteger(maxJobCount);
       LoadDriver.runClosedLoop(
@@ -160,10 +219,8 @@ final class RegionFetchBenchmark implements AutoCloseable {
             while (remainingCount.getAndDecrement() > 0 && System.nanoTime() < endNanos) {
               CheckoutJob job = jobs.get(jobCounter.getAndIncrement() % jobs.size());
               long startNanos = System.nanoTime();
-              job.checkDigest(
-                  "piton",
-                  ColdHostBenchmark.digestCheckout(clients.get(clientIndex), job.paths(), tip));
-              latencies.addNanos(System.nanoTime() - startNanos);
+              runner.runJob(clients.get(clientIndex), job);
+latencies.addNanos(System.nanoTime() - startNanos);
             }
             return true;
           });
