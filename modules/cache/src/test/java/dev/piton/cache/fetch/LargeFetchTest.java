@@ -1,6 +1,5 @@
 package dev.piton.cache.fetch;
 
-import java.util.function.Consumer;
 import static dev.piton.cache.CacheFixtures.awaitLatch;
 import static dev.piton.cache.CacheFixtures.createLargeFiles;
 import static dev.piton.cache.CacheFixtures.createWalk;
@@ -37,6 +36,7 @@ import java.util.Random;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;

@@ -209,7 +209,8 @@ class ObjectLogTest {
           }
         }
         // A read may exceed its timeout on a saturated machine.
-        waitUntil(() -> Arrays.equals(log.readBatch(batch, _ -> {}), Run.ofObjects(expected).bytes));
+        waitUntil(
+            () -> Arrays.equals(log.readBatch(batch, _ -> {}), Run.ofObjects(expected).bytes));
       }
       assertThat(objects).allMatch(object -> log.findSize(LogKey.ofObject(object.id())) > 0);
     }

@@ -309,7 +309,8 @@ public final class Attempt extends InputStream {
    * Returns the time that a node's request has left for a read. Arriving bytes do not extend it.
    */
   private long requireRequestNanos() {
-    if ((kind.trafficClass != Call.TrafficClass.FETCH && kind != Call.Kind.LARGE_FETCH) || !RequestContext.CURRENT.isBound()) {
+    if ((kind.trafficClass != Call.TrafficClass.FETCH && kind != Call.Kind.LARGE_FETCH)
+        || !RequestContext.CURRENT.isBound()) {
       return Long.MAX_VALUE;
     }
     long remainingNanos = RequestContext.CURRENT.get().getDeadline().getRemainingNanos();

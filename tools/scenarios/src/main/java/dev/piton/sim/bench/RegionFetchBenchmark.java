@@ -1,10 +1,7 @@
 package dev.piton.sim.bench;
 
-import dev.piton.model.StoredObject;
-import dev.piton.api.Walker;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.zip.CRC32C;
 import dev.piton.api.Deadline;
+import dev.piton.api.Walker;
 import dev.piton.api.Want;
 import dev.piton.client.HttpTransport;
 import dev.piton.client.PitonClient;
@@ -12,6 +9,7 @@ import dev.piton.config.Role;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.PathSelection;
 import dev.piton.model.RepositoryPath;
+import dev.piton.model.StoredObject;
 import dev.piton.security.TlsContexts;
 import dev.piton.sim.bench.BenchmarkReport.Comparison;
 import dev.piton.sim.bench.BenchmarkReport.Figure;
@@ -25,11 +23,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import javax.net.ssl.SSLContext;
 
 /** Measures the region cache's CPU time for a fetch of about 300 files. */
@@ -64,7 +64,8 @@ final class RegionFetchBenchmark implements AutoCloseable {
    * seconds, which includes the compilers.
    */
   Figure warmUp(List<CheckoutJob> jobs, ChangesetId tip) throws IOException, InterruptedException {
-    Figure start = measureUncached("piton_first_seconds", jobs, (client, job) -> checkOut(client, job, tip));
+    Figure start =
+        measureUncached("piton_first_seconds", jobs, (client, job) -> checkOut(client, job, tip));
     for (int round = 0; round < WARM_UP_ROUND_COUNT; round++) {
       cluster.dropPageCache(Role.REGION);
       Tasks.runAll(jobs, CLIENT_COUNT, job -> discardFetch(job, tip));
@@ -77,9 +78,7 @@ final class RegionFetchBenchmark implements AutoCloseable {
     pickClient().fetch(createWants(job, tip), _ -> {});
   }
 
-/**
-   * Times small jobs whose clients also make large fetches, which are read without a pause.
-   */
+  /** Times small jobs whose clients also make large fetches, which are read without a pause. */
   Comparison compareLatencies(List<CheckoutJob> jobs, CheckoutJob largeJob, ChangesetId tip)
       throws IOException, InterruptedException {
     Duration time = duration.dividedBy(2);
@@ -199,7 +198,7 @@ final class RegionFetchBenchmark implements AutoCloseable {
     void runJob(PitonClient client, CheckoutJob job) throws IOException, InterruptedException;
   }
 
-/** The region cache's costs since the creation of this instance. */
+  /** The region cache's costs since the creation of this instance. */
   private final class Meter {
     private final LatencyRecorder latencies = new LatencyRecorder();
     private final double startBytes = cluster.readCounter(Role.REGION, Counters.RESPONSE_BYTES);
@@ -220,7 +219,7 @@ final class RegionFetchBenchmark implements AutoCloseable {
               CheckoutJob job = jobs.get(jobCounter.getAndIncrement() % jobs.size());
               long startNanos = System.nanoTime();
               runner.runJob(clients.get(clientIndex), job);
-latencies.addNanos(System.nanoTime() - startNanos);
+              latencies.addNanos(System.nanoTime() - startNanos);
             }
             return true;
           });
