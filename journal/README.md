@@ -25,6 +25,7 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 
 - [The sequencer](sequencer.md)
 - [Holding the land rate](land-rate.md)
+- [Git ids and drafts at the rate of lands](write-rate.md)
 - [Large changes on a small host](large-changes.md)
 - [Small lands beside large binaries](large-binaries.md)
 - [The stores' garbage collector](store-collector.md)
@@ -171,6 +172,7 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 - [Independent check of the core of 0.7.0](core-check-0.7.0.md)
 - [Design review](design-review.md)
 - [The duration of the checks](test-duration.md)
+- [Tests and timeouts on a starved machine](cpu-starvation.md)
 - [An export checks its files](export-verification.md)
 - [The cost of the fixes](cost-of-the-fixes.md)
 - [The nine places where the documents contradicted each other](contradicting-promises.md)

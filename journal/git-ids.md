@@ -71,6 +71,6 @@ Two baseline runs were disturbed. Against the other one, the rate is 13 to 20% l
 
 ## Open
 
-- No store compares its ids with its peers'. `piton verify` checks the archive's blobs, but does not derive the column again.
+- [A later entry](write-rate.md) settles the rate, and has stores compare their ids. `piton verify` checks the archive's blobs, but does not derive the column again.
 - Two blobs with one SHA-1 are not detected. Git's own collision check should reject either in a pack; that was not tried.
 - Derivation decompresses each blob twice, since the store's read verifies it and drops the result: about a quarter of its time.

@@ -67,3 +67,28 @@ The model's probes are aligned with the fault; up to 1 s more can pass before th
 
 A change is refused only if it gives a region a majority where none had one. Refusing every layout that a region's loss would stop would forbid 3+2+1 and 2+1+1, through which every replacement passes; those stop main but lose nothing.
 For a region that stays down, removing its two stores leaves 2+1, in which one region acknowledges alone. The procedure therefore adds a store first.
+
+## The remaining checks
+
+One run each unless a count is given. The first two had proxies of 80 ms, the load and the checker of the first section, and load averages of 90 to 190.
+
+| Check | Result |
+|---|---|
+| Three stores in one region move to 2+2+1 by the manual, through `piton deploy`. The leader's region is then killed, replaced by the procedure, a store of the 2+2 restarts, and the region returns | 15,522 requests and no violation. No request failed outside the dead region. Its loss stalled the others for 1.3 to 1.6 s. The procedure took 26 s |
+| 3+3+3: a region is killed, and then another store restarts | 3,639 requests, no violation, and none failed in the other regions. The longest gap was 1.0 s |
+| Two region caches are slowed by 200 ms in turn, each from the moment that the other recovers; 8 hosts in `piton sim run` | The p90 was 254 to 271 ms for 0.5 s, 53 to 60 for another 0.5 s, and then the healthy 18, at both changes |
+| `spec/check --full` | All 39 runs as expected; the largest has 233 million states. In three processes it took under 20 minutes |
+| Packet loss | Not tried: the kernel had no `netem`, and a TCP proxy cannot lose packets |
+
+One region, on an idle machine: `piton sim run --stores 5 --centrals 2 --region-caches 1 --warm-up 8`, with 10 s of `peak` on 30 hosts and 900 files, alternately three times. The ranges are in ms.
+
+| p50; p99 | 0.6.0 | 0.7.0 |
+|---|---|---|
+| One file, beside the stores | 5.2–6.6; 15–17 | 5.3–7.0; 14–24 |
+| One file, elsewhere | 86–89; 95–98 | 86–89; 97–100 |
+| Merge, beside the stores | 12.4–15.6; 46–57 | 12.6–15.1; 55–72 |
+| Checkout, elsewhere | 87–89; 96–101 | 87–90; 97–104 |
+| Checkout, beside the stores | 13.8–15.0; 24–31 | 15.4–17.7; 48–67 |
+
+The read of main and the land, which three regions changed, have the same medians. The checkout beside the stores is slower in every pair. It shares its read of main with the single file, so the cause should be in the fetch of
+a cold host, which was rewritten meanwhile; that was not profiled.

@@ -1,0 +1,65 @@
+# Git ids and drafts at the rate of lands
+
+## Problem
+
+Lands seemed 13 to 20% slower since stores derive Git ids. At 8,000 one-file lands a second the derivation took a whole core and was 155,000 changesets behind after 28 s, so Git clients were refused. Drafts had never been
+measured: they reached 2,500 a second, at a load average of 47.
+
+## Git ids
+
+71% of the thread's time was in RocksDB reads, about 65 for each land of depth 10. It also wrote 35 records for each, where the land itself has 26.
+
+| Option | Verdict |
+|---|---|
+| Several threads, with the same records | By calculation 170 µs for each land and store in writes alone, beside a follower's 290. It would slow lands |
+| Fewer records for each tree | At best a third less |
+| No tree records | A partial clone asks any store for a tree by its SHA-1 |
+| Commit ids from Git trees that are edited in memory; tree records later | Built |
+
+A commit needs only its root's id: `GitTreeEditor` patches 20 bytes in each directory on the path and hashes it again. Blobs are hashed and recorded in parallel. This runs only more than 32 changesets behind, so an ordinary
+land takes the old path. Once lands slow down, the old path records the skipped trees, and checks each root against the editor's. Meanwhile an id list is derived on demand, and a lookup says what its absence must prove: a
+push needs no tree records, and only a miss that may be a tree waits for them.
+
+The serial thread now takes 29 µs for each land and the hashing threads 57, and the lag at 11,000 lands a second is 0. That CPU equals the old thread's, so by itself it gains no land rate. Blame took another core of each store
+to fall behind and skip, so it pauses above 4,000 lands a second. The two were timed only together.
+
+## Comparing the ids
+
+| Option | Verdict |
+|---|---|
+| A majority confirms each id before it is served | One more round trip between regions for nearly every fetch, and no ids while a majority derives again |
+| Each store compares its newest commit with every voter's, once a second | Built. A wrong id can be served for about 2 s. Drafts and branches are not compared |
+
+The comparison at once reported differences under load, which were false and showed an older bug. A reader may see a prefix of a write, and the buffer kept the watermark at the position of its first update, ahead of later
+commits. A request could therefore find the watermark without its commit, and fail. `GitRecordsTest` holds the order.
+
+## Drafts
+
+Each draft is one log entry. A follower's apply thread spent 224 µs on it, and waited for its trees in between. `DraftRun` applies up to 128 consecutive drafts in one write, and derives their trees on four threads: 80 µs.
+A run ends at a draft whose id, key or parent is in it, so the records are those of single entries, and the log's format is unchanged.
+
+Letting a follower fall up to 512 small entries behind, instead of 16, gained nothing: 6,306 to 7,186 a second against 6,604 to 7,115. It was dropped.
+
+## Results
+
+`piton sim bench --deployment` with 256 writers, on an idle machine of 32 cores that also ran 3 stores and one cache of each tier, without AOT caches. Each pair of versions alternated three times, for 6 to 10 s after a warm-up.
+
+| Writes a second | Earlier release | 0.7.0 |
+|---|---|---|
+| Lands, against 0.6.0 | 9,753; 10,583; 9,272 | 10,108; 11,048; 10,380 |
+| Lands, against 0.2.0 | 9,337; 12,453; 10,508 | 10,391; 10,552; 10,713 |
+| Drafts | | 6,604; 7,115; 7,054 |
+
+The slowest run of 0.6.0 waited 119 s for its virtual processors. The medians of 0.2.0 and 0.7.0 are equal, but 0.7.0 never reached the best run of 0.2.0.
+
+## What stands between these and 14,400
+
+| µs of CPU for each write | Leader | Follower |
+|---|---|---|
+| Land | 860: requests and the feed 350, HTTP 95, writers 80, Git ids 90, garbage collection 65, compaction and flushes 80, the sequencer 42 | 380 |
+| Draft | 865: requests 320, Git ids 140, HTTP 96, applying 76 | 650 |
+
+- A leader needs 12.4 cores for 14,400 writes a second. No serial thread is saturated: the sequencer would be at 24,000 lands, and the apply thread at 12,500 drafts.
+- 256 writers in a closed loop wait 23 ms for a land and 36 ms for a draft, so latency bounds these rates. Whether more writers raise the rate of drafts was not measured.
+- The Git ids of drafts take about 400 µs each, on one thread. Above 2,500 drafts a second they fall behind. A fetch of a draft derives it on demand, but a push must prove that its commits are new, and is refused until they catch up.
+- Skipped trees are recorded at roughly a tenth of the burst's rate. Until then, a clone with `--filter=tree:0` of a commit inside the burst can be refused.
