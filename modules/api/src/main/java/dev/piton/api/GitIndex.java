@@ -61,6 +61,9 @@ public interface GitIndex {
       heldBytes += batch.stream().mapToLong(GitObject::getHeldBytes).sum();
       RequestContext.getCurrent().holdMemory(heldBytes);
       objects.addAll(batch);
+      if (objects.size() < ids.size()) {
+        RequestContext.getCurrent().restartDeadline();
+      }
     }
     return objects;
   }

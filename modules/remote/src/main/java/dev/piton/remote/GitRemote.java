@@ -9,6 +9,7 @@ import dev.piton.model.ChangesetId;
 import dev.piton.model.PitonException;
 import dev.piton.model.git.GitId;
 import dev.piton.remote.pack.GitObjects;
+import dev.piton.remote.pack.TreeCache;
 import dev.piton.remote.push.PushedStack;
 import dev.piton.remote.wire.PacketReader;
 import dev.piton.remote.wire.PacketWriter;
@@ -30,8 +31,12 @@ public final class GitRemote {
 
   private static final int MAX_LISTED_VIEW_COUNT = 20_000;
 
+  /** A quarter of the heap size, so that 1 GiB has room for the trees of 3 million files. */
+  private static final int TREE_CACHE_FACTOR = 8;
+
   private final Repository repository;
   private final long maxKeptBytes;
+  private final TreeCache treeCache;
   private final ListedRefs listedRefs;
   private final TreeRequests treeRequests = new TreeRequests();
   private final ServedCommits servedCommits = new ServedCommits();
@@ -44,6 +49,7 @@ public final class GitRemote {
 
   GitRemote(Repository repository, long maxKeptBytes) {
     this.maxKeptBytes = maxKeptBytes;
+    this.treeCache = new TreeCache(TREE_CACHE_FACTOR * maxKeptBytes);
     this.repository = repository;
     this.listedRefs = new ListedRefs(repository);
   }
@@ -65,7 +71,9 @@ public final class GitRemote {
       UploadPackV2.writeAdvertisement(writer);
     } else {
       UploadPackV0.writeAdvertisement(
-          openNamespace(url, new GitObjects(repository, maxKeptBytes)).listRefs(List.of()), writer);
+          openNamespace(url, new GitObjects(repository, treeCache, maxKeptBytes))
+              .listRefs(List.of()),
+          writer);
     }
   }
 
@@ -76,7 +84,7 @@ public final class GitRemote {
   public void serveUploadPack(
       RemoteUrl url, @Nullable String protocol, InputStream body, RemoteResponse response)
       throws IOException {
-    GitObjects objects = new GitObjects(repository, maxKeptBytes);
+    GitObjects objects = new GitObjects(repository, treeCache, maxKeptBytes);
     Namespace namespace = openNamespace(url, objects);
     PacketReader reader = new PacketReader(new BufferedInputStream(body));
     response.setCommitListener(id -> servedCommits.recordCommit(url, id));
@@ -110,7 +118,7 @@ public final class GitRemote {
    */
   public List<String> serveReceivePack(
       RemoteUrl url, Caller caller, InputStream body, OutputStream output) throws IOException {
-    GitObjects objects = new GitObjects(repository, maxKeptBytes);
+    GitObjects objects = new GitObjects(repository, treeCache, maxKeptBytes);
     PushedStack.BaseFinder bases =
         url instanceof RemoteUrl.View view
             ? new ViewNamespace(objects, view, listedViews)

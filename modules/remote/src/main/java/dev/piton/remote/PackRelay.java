@@ -44,6 +44,7 @@ public final class PackRelay implements Closeable {
     ByteArrayOutputStream body = new ByteArrayOutputStream();
     request.writeFinalRequest(haves, new PacketWriter(body));
     RequestContext.getCurrent().releaseMemory();
+    RequestContext.getCurrent().restartDeadline();
     RequestContext.getCurrent().expectResponseBytes(Long.MAX_VALUE);
     PackRelay relay =
         new PackRelay(new BufferedInputStream(upstream.openResponse(body.toByteArray())));

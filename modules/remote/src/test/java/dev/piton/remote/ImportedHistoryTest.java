@@ -113,6 +113,26 @@ class ImportedHistoryTest extends RemoteFixture {
     assertComplete("actual");
   }
 
+  /** The first cache is too small for the trees, and the second serves them again. */
+  @ParameterizedTest
+  @CsvSource({"100, --depth=1", "100, --depth=1000", "100000, --depth=1", "100000, --depth=1000"})
+  void bloblessCloneHasTheObjectsThatGitWouldSend(long maxKeptBytes, String depth)
+      throws Exception {
+    remote = new GitRemote(repository, maxKeptBytes);
+    runGit("-C source config uploadpack.allowFilter true");
+    runGit("-C source update-ref refs/heads/main " + createMerges(new Random(5)).getLast());
+    for (String name : List.of("first", "second")) {
+      importBranch("source");
+      String clone = "clone -q --bare --filter=blob:none " + depth + " ";
+      runGit(clone + "file://" + directory.resolve("source") + " expected-" + name);
+      for (String copy : List.of("-cold", "-warm")) {
+        runGit(clone + getUrl() + " " + name + copy);
+        assertThat(listObjects(name + copy)).isEqualTo(listObjects("expected-" + name));
+      }
+      addMalformedCommit();
+    }
+  }
+
   @Test
   void existingCloneOnlyChangesItsUrl() throws Exception {
     runGit("-C source update-ref refs/heads/main " + createMerges(new Random(1)).getLast());

@@ -104,7 +104,8 @@ final class CommitGraph {
     if (id == null
         || remainingDepth < MIN_BRANCH_STEP_COUNT
         || ++branchStepCount < MIN_BRANCH_STEP_COUNT
-        || objects.getIndex().peekObject(child.parents().getFirst()) != null) {
+        || objects.getIndex().peekObject(child.parents().getFirst()) != null
+        || !objects.getRepository().readChangeset(id).isOnBranch()) {
       return;
     }
     List<ChangesetId> ancestors =

@@ -40,12 +40,14 @@ public final class GitObjects {
   private final Repository repository;
   private final GitIndex index;
   private final long maxKeptBytes;
+  private final TreeCache treeCache;
   private final Map<GitId, GitTree> syntheticTrees = new HashMap<>();
   private Map<TreeId, Tree> prefetchedTrees = Map.of();
   private Map<TreeId, GitIdList> prefetchedLists = Map.of();
 
   /** A pack keeps {@code maxKeptBytes} of the trees that it selects, and loads the others again. */
-  public GitObjects(Repository repository, long maxKeptBytes) {
+  public GitObjects(Repository repository, TreeCache treeCache, long maxKeptBytes) {
+    this.treeCache = treeCache;
     this.maxKeptBytes = maxKeptBytes;
     this.repository = repository;
     this.index = repository.getGitIndex();
@@ -53,6 +55,10 @@ public final class GitObjects {
 
   public Repository getRepository() {
     return repository;
+  }
+
+  TreeCache getTreeCache() {
+    return treeCache;
   }
 
   long getMaxKeptBytes() {

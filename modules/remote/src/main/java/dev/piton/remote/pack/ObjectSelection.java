@@ -7,6 +7,7 @@ import dev.piton.api.RequestContext;
 import dev.piton.model.BlobRef;
 import dev.piton.model.FileMode;
 import dev.piton.model.PathSelection;
+import dev.piton.model.TreeId;
 import dev.piton.model.TreeValue;
 import dev.piton.model.git.GitId;
 import dev.piton.model.git.GitNames;
@@ -42,6 +43,9 @@ public final class ObjectSelection {
   private static final int PLAN_HEAP_BYTES = 200;
 
   private static final int BLOB_HEAP_BYTES = 110;
+
+  /** What the plan of a whole tree takes, with or without blobs. */
+  private static final long MIN_BYTES_PER_FILE = 24;
 
   /**
    * What one tree adds to the pack.
@@ -86,6 +90,7 @@ public final class ObjectSelection {
   private final List<TreePlan> treePlans = new ArrayList<>();
   private final List<GitObject> looseObjects = new ArrayList<>();
   private final Deltas deltas = new Deltas();
+  private final BloblessTrees bloblessTrees;
   private final long commitBytes;
   private long objectCount;
   private long contentBytes;
@@ -96,6 +101,7 @@ public final class ObjectSelection {
     this.objects = objects;
     this.batches = new TreeBatches(objects, this::recordProgress);
     this.progressListener = progressListener;
+    this.bloblessTrees = new BloblessTrees(objects.getTreeCache(), batches, sentIds, expandedIds);
     this.commits = selection.listSentCommits();
     this.commitBytes = selection.getHeapBytes();
     this.objectCount = commits.size();
@@ -130,6 +136,16 @@ public final class ObjectSelection {
     }
     Set<CommitNode> completeCommits =
         Set.copyOf(hint == null ? List.of() : selection.listSentWants());
+    TreeId root = commits.isEmpty() ? null : commits.getFirst().tree().source();
+    if (chargesAhead
+        && hint == null
+        && root != null
+        && filter.depthLimit() == Integer.MAX_VALUE
+        && selection.findBase(commits.getFirst()) == null) {
+      recordProgress(
+          MIN_BYTES_PER_FILE
+              * objects.getRepository().readTree(root).toDirectory(root).fileCount());
+    }
     int firstBatchIndex = -1;
     long firstBatchBytes = 0;
     for (int index = 0; index < commits.size(); index++) {
@@ -189,7 +205,10 @@ public final class ObjectSelection {
         treePlans.set(index, keepParts(plan, requireNonNull(batch.trees().get(plan.tree().id()))));
       }
     }
-    recordProgress(keptBytes < objects.getMaxKeptBytes() ? 0 : TreeBatches.MAX_BATCH_BYTES);
+    // The cache may drop a tree before it is sent. One of a small fetch was added only just now.
+    boolean loadsAgain =
+        keptBytes >= objects.getMaxKeptBytes() || getPlanBytes() > LARGE_PLAN_BYTES;
+    recordProgress(loadsAgain ? TreeBatches.MAX_BATCH_BYTES : 0);
   }
 
   private void addRoot(
@@ -205,6 +224,13 @@ public final class ObjectSelection {
       @Nullable PathSelection paths,
       ObjectFilter filter,
       int depth) {
+    if (base == null
+        && paths != null
+        && paths.isSelected()
+        && filter.equals(ObjectFilter.BLOBLESS)) {
+      bloblessTrees.addRoot(tree);
+      return;
+    }
     Addition addition = sentIds.add(tree.id(), base == null ? null : base.id());
     boolean isSent = addition != Addition.NONE;
     boolean isExpanded = paths != null && depth + 1 < filter.depthLimit();
@@ -221,7 +247,12 @@ public final class ObjectSelection {
   }
 
   private void runVisits() {
-    while (!visits.isEmpty()) {
+    // Those trees come first, since they may be the base of a visit.
+    while (true) {
+      bloblessTrees.expandTrees(() -> recordProgress(0));
+      if (visits.isEmpty()) {
+        return;
+      }
       TreeBatches.Batch<Visit> batch =
           batches.loadBatch(
               visits,
@@ -369,11 +400,16 @@ public final class ObjectSelection {
         + expandedIds.getHeapBytes()
         + PLAN_HEAP_BYTES * planCount
         + keptBytes
-        + deltas.getHeapBytes();
+        + deltas.getHeapBytes()
+        + bloblessTrees.getHeapBytes();
   }
 
   long getObjectCount() {
-    return objectCount;
+    return objectCount + bloblessTrees.getSentCount();
+  }
+
+  BloblessTrees getBloblessTrees() {
+    return bloblessTrees;
   }
 
   /** Returns the size of the blobs. */

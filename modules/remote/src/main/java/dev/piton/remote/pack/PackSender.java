@@ -62,6 +62,7 @@ public final class PackSender {
     for (CommitNode commit : selection.getCommits().reversed()) {
       writer.writeObject(GitType.COMMIT, commit.commit().content(), true);
     }
+    selection.getBloblessTrees().writeTrees(writer);
     List<TreePlan> plans = selection.getTreePlans();
     for (int start = 0; start < plans.size(); ) {
       start += writeTrees(plans.subList(start, plans.size()));

@@ -14,6 +14,8 @@ import java.util.regex.Pattern;
 public record ObjectFilter(long blobLimitBytes, int depthLimit) {
   public static final ObjectFilter NONE = new ObjectFilter(Long.MAX_VALUE, Integer.MAX_VALUE);
 
+  public static final ObjectFilter BLOBLESS = new ObjectFilter(0, Integer.MAX_VALUE);
+
   private static final Pattern SIMPLE =
       Pattern.compile("blob:none|blob:limit=([0-9]{1,18})([kmgKMG]?)|tree:([0-9]{1,9})");
 
@@ -44,7 +46,7 @@ public record ObjectFilter(long blobLimitBytes, int depthLimit) {
       return new ObjectFilter(Long.MAX_VALUE, Integer.parseInt(matcher.group(3)));
     }
     if (matcher.group(1) == null) {
-      return new ObjectFilter(0, Integer.MAX_VALUE);
+      return BLOBLESS;
     }
     String unit = matcher.group(2).toLowerCase(Locale.ROOT);
     int shift = unit.isEmpty() ? 0 : 10 * (1 + "kmg".indexOf(unit));

@@ -2,9 +2,6 @@ package dev.piton.systemtests.git;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.piton.cluster.LocalCluster;
-import dev.piton.cluster.NodeLauncher;
-import dev.piton.systemtests.harness.Distribution;
 import dev.piton.systemtests.harness.HttpApi;
 import dev.piton.systemtests.harness.TestCluster;
 import java.nio.file.Path;
@@ -89,7 +86,8 @@ class RefsTest {
         """
         start=$(piton branch w/1); same $start $(piton branch w/1 --rev $start)
         fails 3 piton branch w/1 --rev 1; fails 1 piton checkout none --rev branch:absent
-        piton checkout one --rev branch:w/1; piton checkout two --rev branch:w/1; cd one
+        piton checkout one; piton checkout one --rev branch:w/1; piton checkout two --rev branch:w/1
+        piton checkout two; cd two; piton status | fails 1 grep 'on branch'; piton update --rev branch:w/1; cd ../one
         echo 1 >w1; draft=$(piton commit -m First); fails 1 piton land --draft $draft | grep 'is for branch'
         first=$(piton land); same $first $(piton land); piton status | grep 'on branch w/1'
         sed -i 2s/.*/one/ lines; piton land -m Second --json | grep '"sequence":null'
@@ -213,41 +211,20 @@ class RefsTest {
   }
 
   @Test
-  void restoreKeepsRefsAndTheirKeys() throws Exception {
+  void pagesListEveryRefAndTheStoreVerifies() {
     HttpApi api = CLUSTER.getApi();
-    String start =
-        api.postJson("/v1/refs", Map.of("kind", "branch", "name", "kept"))
-            .get("changeset")
-            .asString();
-    Map<String, Object> land = createLand(start, "kept", "1");
-    JsonNode landed = api.postJson("/v1/land", land);
-    runScript(
-        "piton verify; piton backup backup; piton restore backup --cluster "
-            + directory.resolve("restored"));
-    LocalCluster restored = LocalCluster.open(directory.resolve("restored"));
-    try {
-      restored.start(NodeLauncher.of(Distribution.getExecutable()));
-      HttpApi restoredApi =
-          new HttpApi(restored.getNode("host-0").url().toString(), restored.getToken());
-      List<JsonNode> refs = new ArrayList<>();
-      for (JsonNode page = restoredApi.getJson("/v1/refs?limit=2");
-          ;
-          page = restoredApi.getJson("/v1/refs?limit=2&cursor=" + page.get("next").asString())) {
-        page.get("refs").forEach(refs::add);
-        if (page.get("next").isNull()) {
-          break;
-        }
-      }
-      assertThat(refs)
-          .hasSizeGreaterThan(8)
-          .containsExactlyElementsOf(api.getJson("/v1/refs").get("refs"));
-      assertThat(restoredApi.postJson("/v1/land", land)).isEqualTo(landed);
-      runScript(
-          "git clone -q %s/git/repo.git clone; git -C clone fsck --strict; git -C clone describe origin/old"
-              .formatted(restoredApi.url().replace("://", "://any:" + restoredApi.token() + "@")));
-    } finally {
-      restored.kill();
+    List<JsonNode> refs = new ArrayList<>();
+    for (String cursor = ""; cursor != null; ) {
+      JsonNode page = api.getJson("/v1/refs?limit=2" + cursor);
+      page.get("refs").forEach(refs::add);
+      cursor = page.get("next").isNull() ? null : "&cursor=" + page.get("next").asString();
     }
+
+    assertThat(refs)
+        .hasSizeGreaterThan(8)
+        .containsExactlyElementsOf(
+            CLUSTER.createCommand("refs", "--json").runSuccessfully().parseJson().get("refs"));
+    CLUSTER.createCommand("verify").runSuccessfully();
   }
 
   private static Map<String, Object> createLand(String base, String branch, String content) {

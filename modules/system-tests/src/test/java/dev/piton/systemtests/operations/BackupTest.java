@@ -57,6 +57,11 @@ class BackupTest {
     api.postJson(
         "/v1/drafts/abandon",
         Map.of("draft", api.postJson("/v1/drafts", createChange("abandoned")).get("changeset")));
+    api.postJson("/v1/refs", Map.of("kind", "branch", "name", "release"));
+    Map<String, Object> backport = new HashMap<>(createChange("backported"));
+    backport.putAll(Map.of("idempotency_key", "job-19", "branch", "release"));
+    JsonNode backported = api.postJson("/v1/land", backport);
+    api.postJson("/v1/refs", Map.of("kind", "tag", "name", "v1", "rev", "branch:release"));
     Path backup = CLUSTER.allocatePath();
     AtomicBoolean isStopping = new AtomicBoolean();
     JsonNode summary;
@@ -99,12 +104,15 @@ class BackupTest {
               "/v1/log?limit=1000&rev=" + tip,
               "/v1/show?rev=" + draft,
               "/v1/drafts",
-              "/v1/drafts?state=abandoned")) {
+              "/v1/drafts?state=abandoned",
+              "/v1/refs",
+              "/v1/log?limit=1000&rev=tag:v1")) {
         assertThat(
                 restoredApi.getJson(target).toString().replaceAll("\"next_cursor\":\"[^\"]*\"", ""))
             .isEqualTo(api.getJson(target).toString().replaceAll("\"next_cursor\":\"[^\"]*\"", ""));
       }
       assertThat(restoredApi.postJson("/v1/land", change)).isEqualTo(landed);
+      assertThat(restoredApi.postJson("/v1/land", backport)).isEqualTo(backported);
       assertThat(
               restoredApi
                   .postJson("/v1/land", Map.of("draft", draft, "idempotency_key", "job-18"))

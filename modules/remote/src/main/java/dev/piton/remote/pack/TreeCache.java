@@ -1,0 +1,139 @@
+package dev.piton.remote.pack;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.piton.model.git.GitId;
+import java.nio.ByteBuffer;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Formatted Git trees with their subtrees, so that a fetch of every tree builds only those that
+ * have changed. It is a ring outside the heap, which grows on demand and then overwrites its oldest
+ * records. Thread-safe.
+ */
+public final class TreeCache {
+  private static final int MAX_CHUNK_BYTES = 4 << 20;
+  private static final int HEADER_BYTES = GitId.SIZE_BYTES + 2 * Integer.BYTES;
+  private static final int BYTES_PER_SLOT = 128;
+  private static final int BUCKET_SLOT_COUNT = 8;
+
+  /** A slot has a tag from the id above these bits, which hold a record's position plus 1. */
+  private static final long POSITION_MASK = (1L << 48) - 1;
+
+  private final int chunkBytes;
+  private final @Nullable ByteBuffer[] chunks;
+  private final int bucketCount;
+  private final ReentrantLock lock = new ReentrantLock();
+
+  // Guarded by lock.
+  private @Nullable ByteBuffer index;
+  private long endPosition;
+  private boolean isDisabled;
+
+  public TreeCache(long capacityBytes) {
+    chunkBytes = Math.clamp(capacityBytes / 8, 1, MAX_CHUNK_BYTES);
+    chunks = new ByteBuffer[Math.toIntExact(capacityBytes / chunkBytes)];
+    bucketCount = Math.clamp(capacityBytes / BYTES_PER_SLOT / BUCKET_SLOT_COUNT, 1, 1 << 24);
+  }
+
+  /** Returns the subtrees of {@code id} in the form of {@link TreeList}, or null. */
+  byte @Nullable [] findSubtrees(GitId id) {
+    return findPart(id, false);
+  }
+
+  byte @Nullable [] findContent(GitId id) {
+    return findPart(id, true);
+  }
+
+  void addTree(GitId id, byte[] subtrees, byte[] content) {
+    int sizeBytes = HEADER_BYTES + subtrees.length + content.length;
+    lock.lock();
+    try {
+      if (isDisabled || sizeBytes > chunkBytes || findPosition(id) >= 0) {
+        return;
+      }
+      long position = endPosition;
+      if (position % chunkBytes + sizeBytes > chunkBytes) {
+        position += chunkBytes - position % chunkBytes;
+      }
+      int chunkIndex = getChunkIndex(position);
+      if (index == null) {
+        index = ByteBuffer.allocateDirect(bucketCount * BUCKET_SLOT_COUNT * Long.BYTES);
+      }
+      if (chunks[chunkIndex] == null) {
+        chunks[chunkIndex] = ByteBuffer.allocateDirect(chunkBytes);
+      }
+      ByteBuffer chunk = requireNonNull(chunks[chunkIndex]).position((int) (position % chunkBytes));
+      id.writeTo(chunk);
+      chunk.putInt(subtrees.length).putInt(content.length).put(subtrees).put(content);
+      endPosition = position + sizeBytes;
+      index.putLong(findOldestSlot(index, id), getTag(id) | (position + 1));
+    } catch (OutOfMemoryError _) {
+      // The JVM's limit of direct memory is reached. A full heap ends the process instead.
+      isDisabled = true;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private byte @Nullable [] findPart(GitId id, boolean isContent) {
+    lock.lock();
+    try {
+      long position = findPosition(id);
+      if (position < 0) {
+        return null;
+      }
+      ByteBuffer chunk = requireNonNull(chunks[getChunkIndex(position)]);
+      int offset = (int) (position % chunkBytes);
+      int subtreeBytes = chunk.getInt(offset + GitId.SIZE_BYTES);
+      byte[] part =
+          new byte
+              [isContent ? chunk.getInt(offset + GitId.SIZE_BYTES + Integer.BYTES) : subtreeBytes];
+      chunk.get(offset + HEADER_BYTES + (isContent ? subtreeBytes : 0), part);
+      return part;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Returns -1 unless the ring still has the record of {@code id}. */
+  private long findPosition(GitId id) {
+    for (int slot = 0; index != null && slot < BUCKET_SLOT_COUNT; slot++) {
+      long value = index.getLong(getSlotOffset(id, slot));
+      long position = (value & POSITION_MASK) - 1;
+      if ((value & ~POSITION_MASK) == getTag(id)
+          && position >= Math.max(0, endPosition - (long) chunks.length * chunkBytes)) {
+        ByteBuffer chunk = requireNonNull(chunks[getChunkIndex(position)]);
+        int offset = (int) (position % chunkBytes);
+        if (TreeList.readId(chunk, offset).equals(id)) {
+          return position;
+        }
+      }
+    }
+    return -1;
+  }
+
+  private int findOldestSlot(ByteBuffer slots, GitId id) {
+    int oldest = getSlotOffset(id, 0);
+    for (int slot = 1; slot < BUCKET_SLOT_COUNT; slot++) {
+      int offset = getSlotOffset(id, slot);
+      if ((slots.getLong(offset) & POSITION_MASK) < (slots.getLong(oldest) & POSITION_MASK)) {
+        oldest = offset;
+      }
+    }
+    return oldest;
+  }
+
+  private int getSlotOffset(GitId id, int slot) {
+    return (Math.floorMod(id.word0(), bucketCount) * BUCKET_SLOT_COUNT + slot) * Long.BYTES;
+  }
+
+  private int getChunkIndex(long position) {
+    return (int) (position / chunkBytes % chunks.length);
+  }
+
+  private static long getTag(GitId id) {
+    return id.word1() & ~POSITION_MASK;
+  }
+}
