@@ -67,3 +67,36 @@ deflated entries would close that, at the price of a second copy of the tip. No 
 
 Git 2.39 and 2.56 passed 18 and 19 command sequences against each tier of an upgraded cluster while main moved, with `transfer.fsckObjects`. JGit, libgit2 1.9 and Dulwich 1.2
 cloned fully, shallowly and from a view. go-git and the real runners were not run.
+
+## A plan that exceeds the node's memory
+
+A host with 256 MiB refused a full clone of 10,000 commits. A pack starts with its object count, so some plan must precede it.
+
+| Option | Verdict |
+|---|---|
+| Spool the pack to disk | 600 MB for each such clone, on the disk that holds the jobs |
+| Walk twice, and keep only the set of ids | The commit graph and that set still grow with the history |
+| Relay the fetch to the next tier | Chosen. The host keeps the negotiation, sends one final request of v2, and copies packets. It serves v0 clients too |
+
+That clone took 68 s at a load average of 135, with the same 397,339 objects as the source. Small checkouts on the host took 0.03 to 0.19 s beside it. The host spent
+27 s of CPU, partly on a plan that it then dropped. A node that can relay therefore charges early: 24 bytes for each file of a first tree, and half of the
+growth that it extrapolates from 256 commits. The gain of that was not measured. A store does not extrapolate, so a wrong estimate refuses nothing there.
+
+## `--shallow-since`
+
+The walk stopped at a merge with one excluded parent. Git's boundary is that of all included commits, also of those behind such a merge, which a client with history may reach
+in another way. The first fix named those only if the client certainly had them, because Git fails with "error in object: unshallow" when it later deepens a shallow commit that
+it never got. 4 of 60 random sequences still differed, three of them in v0, whose request for the boundary has no `have`. Now the server names them all and also sends them: 0 of 60 differ.
+
+## CPU of a clone of every file
+
+30,000 files, 374 MB of pack, on a region cache at a load average above 100. Seconds of CPU for the last four of eight fetches:
+
+| Server | CPU |
+|---|---|
+| Before | 0.91 to 1.04 |
+| Blobs decoded from their frames into one buffer | 0.69 to 0.83 |
+| `git upload-pack` into a pipe | 1.34 to 1.50 |
+
+The first profile was half G1: right after a clone of the history, 450 MB of parsed trees kept the heap at the threshold of marking, and each fetch took 2.0 s. What remains is 25% zstd,
+21% the pack's SHA-1 and 23% the kernel. Only a second, deflated copy of the tip would remove the first, and nothing removes the second.

@@ -39,8 +39,8 @@ without a peer, so they show only orders of magnitude. The repository has 29,857
 | 5,000 edited files | 6.3 |
 | A move of 13,544 files | 3.8 |
 
-A stack costs a key lookup, a staged draft and a listed draft for each commit, in sequence. Across regions that will dominate; a
-request that lists a whole stack would remove it, and make the push atomic.
+A stack then cost a key lookup, a staged draft and a listed draft for each commit, and a fault could leave only its lower drafts listed, where a queue would land them.
+A publication can now start changes, so the staged stack is listed by one entry. That also removes one of the two writes for each commit.
 
 Six concurrent pushes of 100 MiB to a host with a write budget of 64 MiB: one succeeded, five got an overload that Git printed, and a
 repeat printed the same draft.
