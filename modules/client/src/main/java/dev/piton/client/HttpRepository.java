@@ -17,6 +17,7 @@ import dev.piton.api.MainRequest;
 import dev.piton.api.Repository;
 import dev.piton.api.RequestContext;
 import dev.piton.api.ServiceCall;
+import dev.piton.api.ServiceMethod;
 import dev.piton.api.Tip;
 import dev.piton.api.TipBundle;
 import dev.piton.api.Want;
@@ -33,6 +34,7 @@ import dev.piton.client.routing.ResumableStream;
 import dev.piton.client.routing.Router;
 import dev.piton.client.routing.RoutingPolicy;
 import dev.piton.client.transport.Call;
+import dev.piton.client.transport.Endpoint;
 import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
 import dev.piton.model.ChangesetId;
@@ -272,6 +274,26 @@ public class HttpRepository implements Repository, FeedSource {
     } catch (CorruptDataException e) {
       return new LandResult.Unknown("malformed response: " + e.getMessage());
     }
+  }
+
+  /** Returns the first node, and the others that are not down, in the order of preference. */
+  public List<Endpoint> listUsableNodes() {
+    return router.rankEndpoints().stream()
+        .filter(node -> !router.shouldFailOver(node, Call.Kind.LONG_POLL))
+        .toList();
+  }
+
+  /** Calls a read on one of {@link #listUsableNodes}, without failover. */
+  public <Q, A> A callNode(Endpoint node, ServiceMethod<Q, A> method, Q request) {
+    Rpc<ServiceCall, ServiceRpcs.Response> rpc = ServiceRpcs.getRpc(method.kind());
+    Call call =
+        createCall(
+            rpc,
+            null,
+            new ServiceCall(method.name(), method.kind(), method.requestCodec().encode(request)));
+    return method
+        .responseCodec()
+        .decode(rpc.responseCodec().decode(router.exchange(call, node)).getBodyOrThrow());
   }
 
   /** Returns whether the probes find every node down or itself isolated. */

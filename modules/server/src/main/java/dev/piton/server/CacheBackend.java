@@ -75,7 +75,8 @@ final class CacheBackend implements Backend {
     tokenExchange =
         new TokenExchange(
             config, cache::getPolicy, this::getTimeBounds, upstream, cache.getServices());
-    policyFollower = new PolicyFollower(upstream, cache.getPolicies(), cache.getServices());
+    policyFollower =
+        new PolicyFollower(config.role(), upstream, cache.getPolicies(), cache.getServices());
   }
 
   /** For a region cache. */

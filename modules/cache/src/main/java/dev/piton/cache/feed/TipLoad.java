@@ -6,7 +6,9 @@ import dev.piton.cache.fetch.Fetcher;
 import dev.piton.cache.fetch.Preloader;
 import dev.piton.cache.objects.CachedObject;
 import dev.piton.cache.objects.ObjectCache;
+import dev.piton.model.ErrorCode;
 import dev.piton.model.PathSelection;
+import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.Tree;
 import dev.piton.model.TreeId;
@@ -214,7 +216,11 @@ final class TipLoad {
           finishedBytes.addAndGet(sizeBytes);
         }
       } catch (RuntimeException e) {
-        failure = e;
+        // A restore to an earlier sequence can leave a redacted file at the tip. Jobs load the rest
+        // of its batch.
+        if (!(e instanceof PitonException error && error.getCode() == ErrorCode.REDACTED)) {
+          failure = e;
+        }
       } finally {
         streamPermits.release();
       }

@@ -53,7 +53,7 @@ public final class CallExecutor {
   }
 
   /** Sends {@code call} only to {@code endpoint}, and fails early once {@code isCancelled}. */
-  CallExecutor(Router router, Call call, Endpoint endpoint, BooleanSupplier isCancelled) {
+  CallExecutor(Router router, Call call, Endpoint endpoint, @Nullable BooleanSupplier isCancelled) {
     this(router, call, Retry.NONE, endpoint, isCancelled);
   }
 

@@ -133,6 +133,14 @@ public final class Router implements AutoCloseable {
     return new CallExecutor(this, call).readResponse();
   }
 
+  /**
+   * As {@link #exchange(Call)}, with no other node than {@code endpoint}, and so with no probe
+   * while it waits.
+   */
+  public byte[] exchange(Call call, Endpoint endpoint) {
+    return new CallExecutor(this, call, endpoint, null).readResponse();
+  }
+
   /** Returns a successful response for streaming. The caller closes it. */
   public Attempt openStream(Call call) {
     return new CallExecutor(this, call).openResponse();

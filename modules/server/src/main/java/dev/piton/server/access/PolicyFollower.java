@@ -1,35 +1,52 @@
 package dev.piton.server.access;
 
 import dev.piton.api.Policy;
-import dev.piton.api.Repository;
 import dev.piton.api.ServiceMethod;
 import dev.piton.api.ServiceRegistry;
 import dev.piton.api.policy.PolicyHolder;
 import dev.piton.api.policy.PolicyService;
+import dev.piton.client.HttpRepository;
+import dev.piton.client.transport.Endpoint;
+import dev.piton.config.Role;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps a cache's policy as new as that of its upstream. Thread-safe. */
+/**
+ * Keeps a cache's policy as new as that of its upstream, by long polls. A shared cache probes its
+ * upstream anyway, so its one poll fails over. That would make each idle host probe four times a
+ * second, so a host waits on two region caches at once instead. Thread-safe.
+ */
 public final class PolicyFollower implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(PolicyFollower.class);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(400);
+  private static final int HOST_POLL_COUNT = 2;
 
-  private final Repository upstream;
+  private final HttpRepository upstream;
   private final PolicyHolder policies;
-  private final Thread thread =
-      Thread.ofPlatform().name("policy-follower").daemon().unstarted(this::followUpstream);
+  private final boolean isHost;
+  private final Set<Endpoint> polledNodes = ConcurrentHashMap.newKeySet();
+  private final List<Thread> threads = new ArrayList<>();
   private volatile boolean hasFirstOutcome;
   private volatile boolean isClosed;
 
   /** Also has {@code registry} serve the policy downstream. */
-  public PolicyFollower(Repository upstream, PolicyHolder policies, ServiceRegistry registry) {
+  public PolicyFollower(
+      Role role, HttpRepository upstream, PolicyHolder policies, ServiceRegistry registry) {
+    this.isHost = role == Role.HOST;
     this.upstream = upstream;
     this.policies = policies;
     PolicyService.addFollowerHandlers(registry, policies);
     PolicyService.CHANGES.forEach(method -> addChangeHandler(registry, method));
-    thread.start();
+    for (int index = 0; index < (isHost ? HOST_POLL_COUNT : 1); index++) {
+      threads.add(Thread.ofPlatform().name("policy-follower").daemon().start(this::followUpstream));
+    }
   }
 
   /** A change holds on each node that forwards it by the time of its response. */
@@ -53,8 +70,8 @@ public final class PolicyFollower implements AutoCloseable {
     boolean isCurrent = false;
     while (!isClosed) {
       try {
-        (isCurrent ? PolicyService.AWAIT : PolicyService.POLL)
-            .call(upstream, policies.getPolicy().version())
+        long version = policies.getPolicy().version();
+        (isCurrent ? awaitPolicy(version) : PolicyService.POLL.call(upstream, version))
             .ifPresent(policies::adoptPolicy);
         isCurrent = true;
       } catch (RuntimeException e) {
@@ -68,9 +85,27 @@ public final class PolicyFollower implements AutoCloseable {
     }
   }
 
+  private Optional<Policy> awaitPolicy(long version) {
+    if (!isHost) {
+      return PolicyService.AWAIT.call(upstream, version);
+    }
+    for (Endpoint node : upstream.listUsableNodes()) {
+      if (polledNodes.add(node)) {
+        try {
+          return upstream.callNode(node, PolicyService.AWAIT, version);
+        } finally {
+          polledNodes.remove(node);
+        }
+      }
+    }
+    // The other thread polls the only node that is not down.
+    LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
+    return Optional.empty();
+  }
+
   @Override
   public void close() {
     isClosed = true;
-    thread.interrupt();
+    threads.forEach(Thread::interrupt);
   }
 }

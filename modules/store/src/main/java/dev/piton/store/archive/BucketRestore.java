@@ -1,6 +1,7 @@
 package dev.piton.store.archive;
 
 import dev.piton.api.Policy;
+import dev.piton.api.Redactions;
 import dev.piton.api.Tip;
 import dev.piton.bucket.Bucket;
 import dev.piton.consensus.CommittedEntry;
@@ -117,7 +118,18 @@ public final class BucketRestore {
       Policy policy = history.readLastPolicy();
       if (policy.version() > storage.getPolicies().readPolicy().version()) {
         WriteBuffer buffer = storage.createBuffer();
-        storage.getPolicies().writePolicy(buffer, Policy.CODEC.encode(policy));
+        // The restored tip may precede the removal of a redacted file.
+        Redactions redactions =
+            policy.redactions().isEmpty()
+                ? policy.redactions()
+                : policy.redactions().withCleanSequence(Long.MAX_VALUE);
+        storage
+            .getPolicies()
+            .writePolicy(
+                buffer,
+                Policy.CODEC.encode(
+                    new Policy(
+                        policy.version(), policy.revocations(), policy.rules(), redactions)));
         buffer.writeRecords();
       }
       storage.flushWrites();

@@ -7,6 +7,7 @@ import dev.piton.systemtests.harness.Polling;
 import dev.piton.systemtests.harness.Signal;
 import dev.piton.systemtests.harness.TestCluster;
 import dev.piton.systemtests.harness.TestCommand;
+import dev.piton.systemtests.harness.TestNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -132,6 +133,25 @@ class JoinTest {
   private static void assertRefusal(String token, String urls, String expected) throws IOException {
     try (JoinedHost host = new JoinedHost(CLUSTER, "refused", token, urls)) {
       assertThat(host.getProcess().waitForExit().assertExitCode(1).stderr()).contains(expected);
+    }
+  }
+
+  @Test
+  void hostLearnsARevocationWhileEitherRegionCacheIsPaused() {
+    for (TestNode region : CLUSTER.getNodes("region")) {
+      String token = AccessChecks.issueTokenText(CLUSTER, region.name());
+      Signal.STOP.sendTo(CLUSTER.getProcess(region));
+      try {
+        CLUSTER
+            .createCommand("revoke", "--subject", region.name())
+            .withVariable("PITON_URL", CLUSTER.getNodes("store").getFirst().url())
+            .runSuccessfully();
+        Polling.waitUntil(
+            "the revocation",
+            () -> AccessChecks.readStatus(CLUSTER.getFirstHost(), token, "/v1/status") == 401);
+      } finally {
+        Signal.CONT.sendTo(CLUSTER.getProcess(region));
+      }
     }
   }
 }

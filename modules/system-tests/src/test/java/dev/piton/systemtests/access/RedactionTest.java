@@ -23,10 +23,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.dataformat.yaml.YAMLMapper;
 
 class RedactionTest {
   private static final String MARKER = "hunter2-marker";
@@ -102,6 +105,13 @@ class RedactionTest {
                 "app/a-first", "line\n".repeat(100_000), "app/secret", SECRET, "app/z", "last\n"));
     assertThat(CLUSTER.createCommand("redact", blob).run().assertExitCode(1).stderr())
         .contains("app/secret", "land its removal first");
+    String edit =
+        JsonMapper.shared()
+            .readTree(
+                sendChange("/v1/drafts", Map.of("path", "app/secret", "content", "edited\n"))
+                    .body())
+            .get("changeset")
+            .asString();
     String fix = api.landFiles("Fix", Map.of("app/secret", "password=\n"));
     List<String> reads =
         List.of(
@@ -158,6 +168,21 @@ class RedactionTest {
           .contains("is redacted", "--depth", "--filter");
       cloneWithGit(node, "--depth=1").assertExitCode(0);
       assertFetchesLackSecret(node, leak, blob);
+      assertNoGetHasMarker(
+          nodeApi,
+          Map.of(
+              "rev",
+              leak,
+              "from",
+              leak,
+              "path",
+              "app/secret",
+              "pattern",
+              "password",
+              "draft",
+              edit,
+              "id",
+              blob));
     }
     for (String url : listUrls()) {
       Path directory = CLUSTER.allocatePath();
@@ -191,8 +216,47 @@ class RedactionTest {
         api.sendRequest(
             "POST", "/v1/revert", JsonMapper.shared().writeValueAsBytes(Map.of("changeset", fix))));
 
+    assertRedacted(
+        api.sendRequest(
+            "POST", "/v1/rebase", JsonMapper.shared().writeValueAsBytes(Map.of("draft", edit))));
+
     AccessChecks.changePolicy(CLUSTER, "unredact", blob);
     assertReadable.run();
+  }
+
+  /**
+   * Calls each GET of the OpenAPI document that ends, with those of {@code values} that it takes.
+   */
+  private static void assertNoGetHasMarker(HttpApi api, Map<String, String> values) {
+    JsonNode document =
+        new YAMLMapper().readTree(api.sendRequest("GET", "/v1/openapi.yaml", new byte[0]).body());
+    List<String> targets = new ArrayList<>();
+    document
+        .get("paths")
+        .forEachEntry((path, operations) -> {
+          if (operations.has("get") && !path.endsWith("/watch")) {
+            targets.add(
+                path.replace("{id}", requireNonNull(values.get("id")))
+                    + operations
+                        .get("get")
+                        .path("parameters")
+                        .valueStream()
+                        .map(parameter ->
+                            parameter.has("$ref")
+                                ? document.at(parameter.get("$ref").asString().substring(1))
+                                : parameter)
+                        .map(parameter -> parameter.get("name").asString())
+                        .filter(name -> values.containsKey(name) && !name.equals("id"))
+                        .map(name -> name + "=" + values.get(name))
+                        .collect(Collectors.joining("&", "?", "")));
+          }
+        });
+    assertThat(targets).hasSizeGreaterThan(15);
+    for (String target : targets) {
+      HttpResponse<byte[]> response = api.sendRequest("GET", target, new byte[0]);
+      assertThat(response.statusCode()).as(target).isIn(200, 404, 410);
+      assertThat(new String(response.body(), UTF_8)).as(target).doesNotContain(MARKER);
+    }
   }
 
   /** The binary protocol is compressed, so the objects' ids are compared. */

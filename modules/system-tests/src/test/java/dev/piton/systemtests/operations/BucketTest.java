@@ -1,9 +1,11 @@
 package dev.piton.systemtests.operations;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.cluster.ClusterShape;
 import dev.piton.cluster.LocalCluster;
+import dev.piton.model.Digest;
 import dev.piton.systemtests.harness.CommandResult;
 import dev.piton.systemtests.harness.Distribution;
 import dev.piton.systemtests.harness.HttpApi;
@@ -17,6 +19,7 @@ import dev.piton.systemtests.harness.TestNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -121,5 +124,47 @@ class BucketTest {
 
     assertThat(restored.get("changeset").asString()).isEqualTo(last);
     assertThat(restored.get("sequence").asLong()).isEqualTo(2);
+  }
+
+  @Test
+  void restoreToAnEarlierSequenceKeepsALaterRedaction() throws IOException, InterruptedException {
+    Path bucketFile =
+        Files.writeString(
+            scratch.getPath().resolve("bucket.toml"),
+            "[bucket]\nurl = \"file://" + scratch.getPath().resolve("bucket") + "\"\n");
+    try (TestCluster cluster =
+        TestCluster.start("--stores", 1, "--regions", 1, "--hosts", 1, "--bucket", bucketFile)) {
+      cluster
+          .getApi()
+          .landFiles("Leak", Map.of("first", "line\n".repeat(100_000), "secret", "marker"));
+      cluster.getApi().landFiles("Fix", Map.of("secret", "empty"));
+      cluster.createCommand("redact", Digest.compute("marker".getBytes(UTF_8))).runSuccessfully();
+      waitUntilArchived(cluster.getApi(cluster.findLeader()));
+    }
+    LocalCluster restored =
+        LocalCluster.create(
+            scratch.getPath().resolve("restored"), ClusterShape.of(1, 1, 1, 1, 0), _ -> {});
+    createCommand(
+            "restore",
+            "--bucket",
+            bucketFile,
+            "--to-sequence",
+            1,
+            "--config",
+            restored.getNode("store-0").configFile())
+        .runSuccessfully();
+    try {
+      createCommand("cluster", "up", restored.getDirectory()).runSuccessfully();
+      HttpApi api = new HttpApi(restored.getNode("region-0").url().toString(), restored.getToken());
+      // The restored history gives sequence 2 to a changeset that still has the file.
+      api.landFiles("Other", Map.of("other", "text"));
+      for (String target : List.of("/v1/file?path=secret", "/v1/archive")) {
+        assertThat(api.sendRequest("GET", target, new byte[0]).statusCode())
+            .as(target)
+            .isEqualTo(410);
+      }
+    } finally {
+      restored.kill();
+    }
   }
 }
