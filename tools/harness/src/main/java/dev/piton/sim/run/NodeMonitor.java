@@ -83,6 +83,16 @@ public record NodeMonitor(URI url, String token) {
     return counters;
   }
 
+  /** Returns the first series of the metric {@code name}, or 0 without one. */
+  public double readMetric(String name) throws IOException {
+    return readBody("/metrics")
+        .lines()
+        .filter(line -> line.startsWith("piton_" + name + "{"))
+        .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+        .findFirst()
+        .orElse(0);
+  }
+
   private String readBody(String path) throws IOException {
     try (InputStream body = openConnection(path, TIMEOUT_MILLIS).getInputStream()) {
       return new String(body.readAllBytes(), UTF_8);

@@ -7,7 +7,6 @@ import dev.piton.model.ChangesetId;
 import dev.piton.sim.bench.BenchmarkReport.Comparison;
 import dev.piton.sim.bench.BenchmarkReport.Figure;
 import dev.piton.sim.history.Counters;
-import dev.piton.sim.local.ClusterFixture;
 import dev.piton.sim.local.MachineResources;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -60,14 +59,12 @@ public final class CacheBenchmark {
   public static BenchmarkReport runBenchmark(
       BenchmarkOptions options, @Nullable Path backup, Consumer<String> progress)
       throws IOException, InterruptedException {
-    GitOrigin origin = GitOrigin.create(options.repository(), options.workDirectory());
-    try (ClusterFixture fixture =
-        new ClusterFixture(options.executable(), options.workDirectory().resolve("cluster"))) {
-      CacheCluster cluster = new CacheCluster(options, fixture);
-      progress.accept("Filling the store");
-      cluster.startStore(origin, backup);
-      return new CacheBenchmark(options, progress, origin, cluster).runMeasurements();
-    }
+    return CacheCluster.runOnStore(
+        options,
+        backup,
+        progress,
+        (origin, cluster) ->
+            new CacheBenchmark(options, progress, origin, cluster).runMeasurements());
   }
 
   private BenchmarkReport runMeasurements() throws IOException, InterruptedException {

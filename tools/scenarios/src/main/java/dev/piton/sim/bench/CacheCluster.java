@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,28 @@ final class CacheCluster {
   CacheCluster(BenchmarkOptions options, ClusterFixture fixture) {
     this.options = options;
     this.fixture = fixture;
+  }
+
+  interface Measurements {
+    BenchmarkReport runMeasurements(GitOrigin origin, CacheCluster cluster)
+        throws IOException, InterruptedException;
+  }
+
+  /** Runs {@code measurements} after {@link #startStore}, and then stops every node. */
+  static BenchmarkReport runOnStore(
+      BenchmarkOptions options,
+      @Nullable Path backup,
+      Consumer<String> progress,
+      Measurements measurements)
+      throws IOException, InterruptedException {
+    GitOrigin origin = GitOrigin.create(options.repository(), options.workDirectory());
+    try (ClusterFixture fixture =
+        new ClusterFixture(options.executable(), options.workDirectory().resolve("cluster"))) {
+      CacheCluster cluster = new CacheCluster(options, fixture);
+      progress.accept("Filling the store");
+      cluster.startStore(origin, backup);
+      return measurements.runMeasurements(origin, cluster);
+    }
   }
 
   /** Leaves only the store running, with {@code backup} or else an import of {@code origin}. */

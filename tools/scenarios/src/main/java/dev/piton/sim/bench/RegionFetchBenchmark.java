@@ -111,6 +111,16 @@ final class RegionFetchBenchmark implements AutoCloseable {
     return Comparison.of("region_small_beside_large", "p50 ms", figure, List.of(aloneFigure));
   }
 
+  /** Returns the latency of a closed loop of fetches, and their rate. */
+  Figure measureLatency(String method, List<CheckoutJob> jobs, ChangesetId tip)
+      throws IOException, InterruptedException {
+    Meter meter = new Meter();
+    meter.runJobs(jobs, tip, duration.dividedBy(2), Integer.MAX_VALUE);
+    Figure figure = Figure.ofMedian(meter.latencies, method);
+    figure.details().put("per_s", 2000.0 * meter.latencies.getCount() / duration.toMillis());
+    return figure;
+  }
+
   Comparison compareFetches(String name, List<CheckoutJob> jobs, ChangesetId tip)
       throws IOException, InterruptedException {
     JobRunner verifier = (client, job) -> checkOut(client, job, tip);

@@ -24,5 +24,7 @@ public enum Section {
   /** Likewise. */
   WORKSPACES,
   /** Likewise. */
+  SEARCH,
+  /** Likewise. */
   GIT
 }

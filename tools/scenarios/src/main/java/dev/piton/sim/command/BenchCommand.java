@@ -13,6 +13,7 @@ import dev.piton.sim.bench.CacheBenchmark;
 import dev.piton.sim.bench.GitRemoteBenchmark;
 import dev.piton.sim.bench.LandSections;
 import dev.piton.sim.bench.MountBenchmark;
+import dev.piton.sim.bench.SearchBenchmark;
 import dev.piton.sim.bench.Section;
 import dev.piton.sim.bench.Shard;
 import dev.piton.sim.bench.StoreClients;
@@ -52,14 +53,14 @@ final class BenchCommand implements Subcommand {
       names = "--scale",
       paramLabel = "X",
       description =
-          "Of the generated repository; 1 is 30,000 files and 10,000 commits (default: 1; 10 for caches, workspaces and git).")
+          "Of the generated repository; 1 is 30,000 files and 10,000 commits (default: 1; 10 for caches, workspaces, search and git).")
   @Nullable Double scale;
 
   @Option(
       names = "--backup",
       paramLabel = "DIR",
       description =
-          "For the sections caches, workspaces and git: a backup of the imported --repository, which replaces the import.")
+          "For the sections caches, workspaces, search and git: a backup of the imported --repository, which replaces the import.")
   @Nullable Path backup;
 
   @Option(
@@ -73,7 +74,7 @@ final class BenchCommand implements Subcommand {
       paramLabel = "NAME",
       split = ",",
       description =
-          "Among import, checkout, container, cold, queries, watch, lands, drafts, large, hot, aged and floors (default: all of these), or caches, workspaces, git or mounts alone.")
+          "Among import, checkout, container, cold, queries, watch, lands, drafts, large, hot, aged and floors (default: all of these), or caches, workspaces, search, git or mounts alone.")
   @Nullable List<Section> sections;
 
   @Option(
@@ -147,11 +148,11 @@ final class BenchCommand implements Subcommand {
     }
     if (hasLargeRepository() && (isDeployment || Objects.requireNonNull(sections).size() > 1)) {
       throw PitonException.invalidRequest(
-          "the sections caches, workspaces and git run alone, and without --deployment");
+          "the sections caches, workspaces, search and git run alone, and without --deployment");
     }
     if (backup != null && (!hasLargeRepository() || repository == null)) {
       throw PitonException.invalidRequest(
-          "--backup needs --sections caches, workspaces or git, and --repository");
+          "--backup needs --sections caches, workspaces, search or git, and --repository");
     }
     if (isMountsSection() && (isDeployment || !List.of(Section.MOUNTS).equals(sections))) {
       throw PitonException.invalidRequest(
@@ -194,7 +195,8 @@ final class BenchCommand implements Subcommand {
   private boolean hasLargeRepository() {
     return sections != null
         && sections.stream()
-            .anyMatch(List.of(Section.CACHES, Section.WORKSPACES, Section.GIT)::contains);
+            .anyMatch(
+                List.of(Section.CACHES, Section.WORKSPACES, Section.SEARCH, Section.GIT)::contains);
   }
 
   private RepositoryShape getShape() {
@@ -238,6 +240,9 @@ final class BenchCommand implements Subcommand {
       }
       if (List.of(Section.WORKSPACES).equals(sections)) {
         return WorkspaceBenchmark.runBenchmark(options, backup, steps);
+      }
+      if (List.of(Section.SEARCH).equals(sections)) {
+        return SearchBenchmark.runBenchmark(options, backup, steps);
       }
       if (List.of(Section.GIT).equals(sections)) {
         return GitRemoteBenchmark.runBenchmark(options, backup, steps);
