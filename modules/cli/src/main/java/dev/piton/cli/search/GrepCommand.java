@@ -9,6 +9,7 @@ import dev.piton.api.Revision;
 import dev.piton.api.query.FileSelection;
 import dev.piton.api.query.GrepPage;
 import dev.piton.api.query.GrepQuery;
+import dev.piton.api.query.ListPage;
 import dev.piton.api.query.PageRequest;
 import dev.piton.cli.framework.CommandException;
 import dev.piton.cli.framework.ExitCode;
@@ -26,6 +27,7 @@ import dev.piton.cli.workspace.Workspaces;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
+import dev.piton.query.glob.FileMatcher;
 import dev.piton.query.glob.Pathspec;
 import dev.piton.workspace.Workspace;
 import java.io.IOException;
@@ -188,7 +190,39 @@ public final class GrepCommand implements Subcommand {
     absentPaths
         .removePresentAt(new Revision.Id(requireNonNull(searched.get())))
         .printWarnings("at this revision");
+    if (!hasMatch.get()) {
+      Revision searchedId = new Revision.Id(requireNonNull(searched.get()));
+      query
+          .files()
+          .pathspecs()
+          .forEach(
+              pathspec -> warnIfNothingMatches(invocation, searchedId, pathspec, changedPaths));
+    }
     return hasMatch.get();
+  }
+
+  /** A mistyped pathspec must not read as "no match". */
+  private static void warnIfNothingMatches(
+      Invocation invocation, Revision searched, String pathspec, Set<RepositoryPath> changedPaths) {
+    FileSelection files = new FileSelection(List.of(), List.of(), List.of(pathspec), List.of());
+    if (Pathspec.parsePathspec(pathspec).isExclusion()
+        || changedPaths.stream().anyMatch(new FileMatcher(files)::matchesFile)) {
+      return;
+    }
+    List<ListPage.Entry> entries = new ArrayList<>();
+    new PagedListing<>(
+            request -> invocation.getQueries().findFiles(searched, files, request),
+            "entries",
+            ListPage::entries,
+            1,
+            1)
+        .visitItems(invocation.getStdout(), _ -> {}, entries::add);
+    if (entries.isEmpty()) {
+      invocation.printWarning(
+          "pathspec="
+              + PitonException.quoteValue(pathspec)
+              + " matches no file at this revision; it starts at the repository root");
+    }
   }
 
   private static void copyFile(

@@ -78,9 +78,12 @@ class WorkspaceCommandsTest {
           .as(query)
           .hasLineCount(1)
           .contains("warning", "typo/[id].c");
-      assertThat(runIn(workspace, 2, (Object[]) (query + " typo/*.c").split(" ")).stderr())
+      boolean takesPatterns = query.startsWith("grep");
+      assertThat(
+              runIn(workspace, takesPatterns ? 0 : 2, (Object[]) (query + " typo/*.c").split(" "))
+                  .stderr())
           .as(query)
-          .contains("typo/*.c", "not a pattern");
+          .contains("typo/*.c", takesPatterns ? "matches no file" : "not a pattern");
     }
   }
 
