@@ -115,7 +115,7 @@ final class RegionFetchBenchmark implements AutoCloseable {
   Figure measureLatency(String method, List<CheckoutJob> jobs, ChangesetId tip)
       throws IOException, InterruptedException {
     Meter meter = new Meter();
-    meter.runJobs(jobs, tip, duration.dividedBy(2), Integer.MAX_VALUE);
+    meter.runJobs(jobs, createComparer(jobs, tip), duration.dividedBy(2), Integer.MAX_VALUE);
     Figure figure = Figure.ofMedian(meter.latencies, method);
     figure.details().put("per_s", 2000.0 * meter.latencies.getCount() / duration.toMillis());
     return figure;
