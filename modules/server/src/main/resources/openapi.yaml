@@ -575,7 +575,7 @@ paths:
       operationId: compactStore
       summary: >-
         Seals the history of the store `name`, or of any one, and frees the space. Needs the admin scope. Each line of
-        the response has `store`, `sealed_sequence`, `pack_bytes` and `is_done`; the last may have an `error`.
+        the response has `store`, `sealed_sequence`, `pack_bytes`, `evicted_bytes` and `is_done`; the last may have an `error`.
       requestBody:
         required: true
         content:

@@ -6,7 +6,6 @@ import dev.piton.model.Digest;
 import dev.piton.model.Encoder;
 import dev.piton.model.ObjectKind;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 
 /** One pack file: frames, and a footer that lists them. It holds no ids. Thread-safe. */
@@ -39,11 +38,11 @@ final class Pack {
     }
   }
 
-  private final Path file;
+  private final RangeSource file;
   private final List<FrameEntry> frames;
   private final long[] offsets;
 
-  private Pack(Path file, List<FrameEntry> frames) {
+  private Pack(RangeSource file, List<FrameEntry> frames) {
     this.file = file;
     this.frames = frames;
     offsets = new long[frames.size() + 1];
@@ -53,7 +52,7 @@ final class Pack {
   }
 
   /** {@code footerDigest} covers each frame's checksum, so it tells this pack from any other. */
-  static Pack open(Path file, Digest footerDigest) throws IOException {
+  static Pack open(RangeSource file, Digest footerDigest) throws IOException {
     PackFiles.Footer footer = PackFiles.readFooter(file, MAGIC);
     if (!Digest.compute(footer.bytes()).equals(footerDigest)) {
       throw new CorruptDataException("file=" + file + " is not the pack that its index describes");
@@ -62,14 +61,14 @@ final class Pack {
   }
 
   /** Verifies every checksum of {@code file}. */
-  static void verifyFile(Path file) throws IOException {
+  static void verifyFile(RangeSource file) throws IOException {
     Pack pack = decodeFooter(file, PackFiles.readFooter(file, MAGIC));
     for (int frameIndex = 0; frameIndex < pack.getFrameCount(); frameIndex++) {
       pack.readStored(frameIndex);
     }
   }
 
-  private static Pack decodeFooter(Path file, PackFiles.Footer footer) {
+  private static Pack decodeFooter(RangeSource file, PackFiles.Footer footer) {
     Pack pack =
         new Pack(
             file,
@@ -102,7 +101,7 @@ final class Pack {
 
   private byte[] readStored(int frameIndex) throws IOException {
     FrameEntry entry = getFrame(frameIndex);
-    byte[] stored = PackFiles.readRange(file, offsets[frameIndex], entry.storedBytes());
+    byte[] stored = file.readRange(offsets[frameIndex], entry.storedBytes());
     PackFiles.checkIntact(
         PackFiles.computeChecksum(stored, stored.length) == entry.checksum(),
         file,

@@ -32,18 +32,31 @@ final class PackFiles {
   }
 
   /** Opens the file for each read: an interrupt would close a shared channel for all readers. */
-  static byte[] readRange(Path file, long offset, int length) throws IOException {
-    try (var input = new RandomAccessFile(file.toFile(), "r")) {
-      byte[] bytes = new byte[length];
-      input.seek(offset);
-      input.readFully(bytes);
-      return bytes;
-    } catch (EOFException e) {
-      throw new CorruptDataException("file=" + file + " is truncated", e);
+  record LocalFile(Path file) implements RangeSource {
+    @Override
+    public long readSize() throws IOException {
+      return Files.size(file);
+    }
+
+    @Override
+    public byte[] readRange(long offset, int length) throws IOException {
+      try (var input = new RandomAccessFile(file.toFile(), "r")) {
+        byte[] bytes = new byte[length];
+        input.seek(offset);
+        input.readFully(bytes);
+        return bytes;
+      } catch (EOFException e) {
+        throw new CorruptDataException("file=" + file + " is truncated", e);
+      }
+    }
+
+    @Override
+    public String toString() {
+      return file.toString();
     }
   }
 
-  static void checkIntact(boolean condition, Path file, String part) {
+  static void checkIntact(boolean condition, Object file, String part) {
     if (!condition) {
       throw new CorruptDataException("file=" + file + " has a damaged " + part);
     }
@@ -60,10 +73,10 @@ final class PackFiles {
         .array();
   }
 
-  static Footer readFooter(Path file, int magic) throws IOException {
-    long trailerOffset = Files.size(file) - TRAILER_BYTES;
+  static Footer readFooter(RangeSource file, int magic) throws IOException {
+    long trailerOffset = file.readSize() - TRAILER_BYTES;
     checkIntact(trailerOffset >= 0, file, "trailer");
-    ByteBuffer trailer = ByteBuffer.wrap(readRange(file, trailerOffset, TRAILER_BYTES));
+    ByteBuffer trailer = ByteBuffer.wrap(file.readRange(trailerOffset, TRAILER_BYTES));
     int sizeBytes = trailer.getInt();
     int checksum = trailer.getInt();
     checkIntact(
@@ -72,7 +85,7 @@ final class PackFiles {
             && sizeBytes <= Math.min(trailerOffset, MAX_FOOTER_BYTES),
         file,
         "trailer");
-    byte[] footer = readRange(file, trailerOffset - sizeBytes, sizeBytes);
+    byte[] footer = file.readRange(trailerOffset - sizeBytes, sizeBytes);
     checkIntact(computeChecksum(footer, sizeBytes) == checksum, file, "footer");
     return new Footer(footer, trailerOffset - sizeBytes);
   }

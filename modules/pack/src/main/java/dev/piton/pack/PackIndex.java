@@ -51,7 +51,7 @@ final class PackIndex {
   }
 
   static PackIndex open(Path file) throws IOException {
-    PackFiles.Footer footer = PackFiles.readFooter(file, MAGIC);
+    PackFiles.Footer footer = PackFiles.readFooter(RangeSource.ofFile(file), MAGIC);
     PackIndex index = Decoder.decodeAll(footer.bytes(), decoder -> new PackIndex(file, decoder));
     PackFiles.checkIntact(
         footer.offset() == (long) BLOCK_BYTES * index.firstPrefixes.length, file, "length");
@@ -143,7 +143,8 @@ final class PackIndex {
   /** Returns the block's entries. Its first prefix exposes a valid block at a wrong offset. */
   private ByteBuffer readBlock(int blockIndex) throws IOException {
     ByteBuffer block =
-        ByteBuffer.wrap(PackFiles.readRange(file, (long) BLOCK_BYTES * blockIndex, BLOCK_BYTES));
+        ByteBuffer.wrap(
+            RangeSource.ofFile(file).readRange((long) BLOCK_BYTES * blockIndex, BLOCK_BYTES));
     int checksumOffset = BLOCK_BYTES - Integer.BYTES;
     PackFiles.checkIntact(
         block.getInt(checksumOffset) == PackFiles.computeChecksum(block.array(), checksumOffset)

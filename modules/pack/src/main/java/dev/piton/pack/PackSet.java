@@ -9,12 +9,13 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One index with its packs, which are in the same directory. It holds no file open, and reads a
- * pack's footer when it first needs that pack. Thread-safe.
+ * One index with its packs. It holds no file open, and reads a pack's footer when it first needs
+ * that pack. Thread-safe.
  */
 public final class PackSet {
   public static final String INDEX_SUFFIX = ".index";
@@ -24,8 +25,11 @@ public final class PackSet {
   private final PackIndex index;
   private final AtomicReferenceArray<@Nullable Pack> packs;
   private final FrameCache cache;
+  private final Function<String, RangeSource> sources;
 
-  private PackSet(Path indexFile, PackIndex index, FrameCache cache) {
+  private PackSet(
+      Path indexFile, PackIndex index, FrameCache cache, Function<String, RangeSource> sources) {
+    this.sources = sources;
     this.indexFile = indexFile;
     this.index = index;
     this.packs = new AtomicReferenceArray<>(index.getPacks().size());
@@ -34,7 +38,13 @@ public final class PackSet {
 
   /** Reads and verifies the footer of the index only. */
   public static PackSet open(Path indexFile, FrameCache cache) throws IOException {
-    return new PackSet(indexFile, PackIndex.open(indexFile), cache);
+    return open(indexFile, cache, name -> RangeSource.ofFile(indexFile.resolveSibling(name)));
+  }
+
+  /** The same for packs that are elsewhere. {@code sources} gets a pack's name. */
+  public static PackSet open(
+      Path indexFile, FrameCache cache, Function<String, RangeSource> sources) throws IOException {
+    return new PackSet(indexFile, PackIndex.open(indexFile), cache, sources);
   }
 
   public static boolean isSetFile(String name) {
@@ -46,7 +56,7 @@ public final class PackSet {
     if (name.endsWith(INDEX_SUFFIX)) {
       PackIndex.open(file).verifyBlocks();
     } else {
-      Pack.verifyFile(file);
+      Pack.verifyFile(RangeSource.ofFile(file));
     }
   }
 
@@ -112,9 +122,7 @@ public final class PackSet {
     if (packs.get(packIndex) == null) {
       PackIndex.PackName name = index.getPacks().get(packIndex);
       packs.compareAndSet(
-          packIndex,
-          null,
-          Pack.open(indexFile.resolveSibling(name.fileName()), name.footerDigest()));
+          packIndex, null, Pack.open(sources.apply(name.fileName()), name.footerDigest()));
     }
     return requireNonNull(packs.get(packIndex));
   }

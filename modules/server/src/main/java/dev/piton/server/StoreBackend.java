@@ -95,7 +95,10 @@ final class StoreBackend implements Backend {
             fatalErrorHandler,
             config.bucket() == null
                 ? null
-                : new BucketOptions(new ConfiguredBucket(config.bucket()), config.epoch()));
+                : new BucketOptions(
+                    new ConfiguredBucket(config.bucket()),
+                    config.epoch(),
+                    config.bucket().evicts()));
     AtomicBoolean mayBeginLog = new AtomicBoolean();
     ReplicatedLogOptions logOptions =
         StoreSettings.createLogOptions(config, stateDirectory, mayBeginLog::get);
@@ -215,6 +218,10 @@ final class StoreBackend implements Backend {
               "0 if the store's last check of the bucket failed",
               () -> archiver.isReachable() ? 1 : 0);
         });
+    meters.addGauge(
+        "packs.evicted.bytes",
+        "The size of the packs that only the bucket has",
+        () -> store.getPacks().getStatus().evictedBytes());
     meters.addGauge(
         "packs.bytes",
         "The size of the packs and their indexes",

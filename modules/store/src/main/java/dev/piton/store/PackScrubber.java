@@ -3,16 +3,20 @@ package dev.piton.store;
 import dev.piton.api.Deadline;
 import dev.piton.consensus.CorruptLogException;
 import dev.piton.consensus.ReplicatedLog;
+import dev.piton.model.CorruptDataException;
 import dev.piton.model.PitonException;
+import dev.piton.store.archive.BucketFiles;
+import dev.piton.store.archive.BucketOptions;
 import dev.piton.store.storage.PackCatalog;
 import dev.piton.store.storage.SealedFile;
 import dev.piton.store.storage.SealedObjects;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,34 +35,42 @@ final class PackScrubber implements AutoCloseable {
   /** The pause after a pass is this many times its duration, and at least the first delay. */
   private static final int PAUSE_FACTOR = 9;
 
+  private static final Duration BUCKET_INTERVAL = Duration.ofDays(7);
+
   private final SealedObjects sealed;
   private final ReplicatedLog log;
-  private final Consumer<Throwable> fatalErrorHandler;
+  private final StoreOptions options;
   private final Thread thread =
       Thread.ofPlatform().name("piton-scrubber").daemon().unstarted(this::runLoop);
   private volatile int damagedFileCount;
+  private volatile int damagedEvictedCount;
 
-  PackScrubber(SealedObjects sealed, ReplicatedLog log, Consumer<Throwable> fatalErrorHandler) {
+  PackScrubber(SealedObjects sealed, ReplicatedLog log, StoreOptions options) {
     this.sealed = sealed;
     this.log = log;
-    this.fatalErrorHandler = fatalErrorHandler;
+    this.options = options;
     thread.start();
   }
 
   /** Returns the result of the last complete pass. */
   int getDamagedFileCount() {
-    return damagedFileCount;
+    return damagedFileCount + damagedEvictedCount;
   }
 
   private void runLoop() {
     Duration pause = FIRST_DELAY;
+    Deadline nextBucketScrub = Deadline.after(Duration.ZERO);
     while (!thread.isInterrupted()) {
       try {
         Deadline.after(pause).sleepUntilExpired();
         long startNanos = System.nanoTime();
         scrubFiles();
+        if (nextBucketScrub.isExpired() || damagedEvictedCount > 0) {
+          scrubEvictedFiles();
+          nextBucketScrub = Deadline.after(BUCKET_INTERVAL);
+        }
         pause = FIRST_DELAY.plusNanos(PAUSE_FACTOR * (System.nanoTime() - startNanos));
-      } catch (PitonException e) {
+      } catch (IOException | PitonException e) {
         LOGGER.debug("the scrub is postponed", e);
       }
     }
@@ -79,14 +91,40 @@ final class PackScrubber implements AutoCloseable {
         String message = "the scrub found damage: " + damage.get().getMessage();
         LOGGER.error("{}", message);
         if (log.getStatus().voters().size() > 1) { // An only store has no peer to recover from.
-          fatalErrorHandler.accept(new CorruptLogException(message, damage.get()));
+          options.fatalErrorHandler().accept(new CorruptLogException(message, damage.get()));
         }
       }
     }
     damagedFileCount = count;
   }
 
-  private static void limitRate(int byteCount) {
+  /** No store has another copy, so it can only report what it finds. */
+  void scrubEvictedFiles() throws IOException {
+    List<SealedFile> files = new ArrayList<>(sealed.getCatalog().listEvictedFiles());
+    Collections.shuffle(files);
+    BucketOptions bucket = options.bucket();
+    if (bucket == null) {
+      damagedEvictedCount = files.size();
+      if (!files.isEmpty()) {
+        LOGGER.error("this store has evicted packs, but no [bucket] in its configuration");
+      }
+      return;
+    }
+    int count = 0;
+    for (SealedFile file : files) {
+      try {
+        new BucketFiles(bucket.opener().openBucket())
+            .downloadFile(file, OutputStream.nullOutputStream());
+      } catch (CorruptDataException e) {
+        LOGGER.error("the scrub found damage: {}", e.getMessage());
+        damagedEvictedCount = Math.max(damagedEvictedCount, ++count);
+      }
+      limitRate(file.sizeBytes());
+    }
+    damagedEvictedCount = count;
+  }
+
+  private static void limitRate(long byteCount) {
     Deadline.after(Duration.ofSeconds(byteCount).dividedBy(BYTES_PER_SECOND)).sleepUntilExpired();
   }
 

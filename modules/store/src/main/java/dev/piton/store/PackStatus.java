@@ -6,4 +6,5 @@ package dev.piton.store;
  * @param sealedSequence the sequence through which they have all that main has replaced
  * @param damagedFileCount as found by the last scrub
  */
-public record PackStatus(long sealedSequence, long sizeBytes, int damagedFileCount) {}
+public record PackStatus(
+    long sealedSequence, long sizeBytes, long evictedBytes, int damagedFileCount) {}

@@ -172,6 +172,7 @@ final class ReplicatedStore implements Store {
             storage,
             options,
             logClient,
+            peers,
             () -> Math.min(blameFollower.getDerivedSequence(), gitFollower.getDerivedSequence()));
     versionThread =
         Thread.ofVirtual().name("piton-cluster-version").start(this::awaitHistoryAndVersion);

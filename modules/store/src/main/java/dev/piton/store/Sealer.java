@@ -5,6 +5,7 @@ import dev.piton.api.Deadline;
 import dev.piton.consensus.LogStatus;
 import dev.piton.consensus.ReplicatedLog;
 import dev.piton.model.PitonException;
+import dev.piton.store.archive.FileConfirmation;
 import dev.piton.store.replication.LogClient;
 import dev.piton.store.storage.RangePlanner;
 import dev.piton.store.storage.RangeSealer;
@@ -22,12 +23,13 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Seals old history into packs and returns its space, on one thread: routinely, and for each
- * request to compact. No write and no read waits for it. Thread-safe.
+ * Seals old history into packs, evicts it if the store may, and returns its space, on one thread:
+ * routinely, and for each request to compact. No write and no read waits for it. Thread-safe.
  */
 final class Sealer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Sealer.class);
@@ -66,6 +68,7 @@ final class Sealer implements AutoCloseable {
   private final LogClient logClient;
   private final LongSupplier derivedSequence;
   private final RangePlanner planner;
+  private final Eviction eviction;
   private final BlockingQueue<Request> requests = new LinkedBlockingQueue<>();
   private final Thread thread =
       Thread.ofPlatform().name("piton-sealer").daemon().unstarted(this::runLoop);
@@ -81,6 +84,7 @@ final class Sealer implements AutoCloseable {
   private Deadline nextSnapshotRequest = Deadline.after(Duration.ZERO);
 
   /**
+   * @param confirmation null unless the store may evict
    * @param derivedSequence the sequence through which every derivation has read the objects
    */
   Sealer(
@@ -88,6 +92,7 @@ final class Sealer implements AutoCloseable {
       StoreOptions options,
       ReplicatedLog log,
       LogClient logClient,
+      @Nullable FileConfirmation confirmation,
       LongSupplier derivedSequence) {
     this.storage = storage;
     this.options = options;
@@ -95,6 +100,7 @@ final class Sealer implements AutoCloseable {
     this.logClient = logClient;
     this.derivedSequence = derivedSequence;
     this.planner = new RangePlanner(storage, RangePlanner.DEFAULT_MAX_WEIGHT);
+    this.eviction = new Eviction(storage, confirmation, this::checkNotClosed);
     thread.start();
   }
 
@@ -138,6 +144,10 @@ final class Sealer implements AutoCloseable {
   }
 
   private void sealDueRanges() throws IOException {
+    if (measureSpareBytes() < 0) { // Sealing needs space, and eviction returns some.
+      evictOldRanges();
+      requestFreshSnapshot();
+    }
     long recentSequence = logClient.getTip().sequence() - MAX_RECENT_CHANGESET_COUNT;
     OffsetDateTime recentTime = logClient.readTime().minus(MIN_AGE);
     long maxSequence = Math.min(derivedSequence.getAsLong(), logClient.getTip().sequence());
@@ -155,12 +165,22 @@ final class Sealer implements AutoCloseable {
       reclaimSpace(ROUTINE_GARBAGE_RATIO);
     }
     requestFreshSnapshot();
+    eviction.keepTipsLocal();
+    evictOldRanges();
+  }
+
+  private void evictOldRanges() throws IOException {
+    if (eviction.evictOldRanges(logClient.readTime())) {
+      staleSnapshotIndex = log.getStatus().appliedIndex();
+    }
   }
 
   private void compactHistory(Request request) throws IOException {
     awaitDerivations(request.sequence());
     sealRanges(
         Math.clamp(CORE_COUNT / 4, 1, 8), () -> planner.findRangeThrough(request.sequence()));
+    eviction.evictRanges(bounds -> bounds.afterSequence() < request.sequence());
+    eviction.keepTipsLocal();
     boolean hasShrunk;
     do { // With little free space, one pass rewrites only the oldest files.
       hasShrunk = reclaimSpace(COMPACTION_GARBAGE_RATIO);
@@ -238,10 +258,14 @@ final class Sealer implements AutoCloseable {
         - SPACE_MARGIN_BYTES;
   }
 
-  private void checkStep() {
+  private void checkNotClosed() {
     if (isClosed) {
       throw createStopError();
     }
+  }
+
+  private void checkStep() {
+    checkNotClosed();
     if (stepCount++ % STEPS_PER_SPACE_CHECK == 0 && measureSpareBytes() < 0) {
       throw PitonException.overloaded(
           "sealing needs free space beyond disk_reserve_bytes=" + options.diskReserveBytes());

@@ -2,16 +2,21 @@ package dev.piton.store;
 
 import dev.piton.api.Caller;
 import dev.piton.api.ClusterVersion;
+import dev.piton.api.Repository;
 import dev.piton.api.ServiceCall;
 import dev.piton.api.ServiceMethod;
 import dev.piton.model.Codec;
 import dev.piton.model.PitonException;
+import dev.piton.store.archive.BucketOptions;
+import dev.piton.store.archive.BucketPacks;
+import dev.piton.store.archive.FileConfirmation;
 import dev.piton.store.replication.LogClient;
 import dev.piton.store.storage.PackCatalog;
 import dev.piton.store.storage.SealedFile;
 import dev.piton.store.storage.SealedObjects;
 import dev.piton.store.storage.Storage;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 
 /** The background work on one store's packs. Thread-safe. */
@@ -30,12 +35,27 @@ public final class StorePacks {
       Storage storage,
       StoreOptions options,
       LogClient logClient,
+      Function<String, Repository> peers,
       LongSupplier derivedSequence) {
     this.store = store;
     this.sealed = storage.getSealed();
     this.logClient = logClient;
-    sealer = new Sealer(storage, options, store.getLog(), logClient, derivedSequence);
-    scrubber = new PackScrubber(sealed, store.getLog(), options.fatalErrorHandler());
+    BucketOptions bucket = options.bucket();
+    FileConfirmation confirmation = null;
+    if (bucket != null) {
+      sealed.setEvictedPacks(new BucketPacks(bucket.opener()));
+      confirmation = new FileConfirmation(bucket, options.nodeId(), store.getLog(), peers);
+      confirmation.addHandlers(store.getServices());
+    }
+    sealer =
+        new Sealer(
+            storage,
+            options,
+            store.getLog(),
+            logClient,
+            bucket != null && bucket.evicts() ? confirmation : null,
+            derivedSequence);
+    scrubber = new PackScrubber(sealed, store.getLog(), options);
     store
         .getServices()
         .addHandler(
@@ -63,6 +83,7 @@ public final class StorePacks {
     return new PackStatus(
         catalog.getSealedSequence(),
         catalog.listFiles().stream().mapToLong(SealedFile::sizeBytes).sum(),
+        catalog.listEvictedFiles().stream().mapToLong(SealedFile::sizeBytes).sum(),
         scrubber.getDamagedFileCount());
   }
 

@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piton.api.FileEdit;
 import dev.piton.api.Policy;
+import dev.piton.api.Redactions;
 import dev.piton.api.Tip;
+import dev.piton.model.BlobId;
 import dev.piton.model.ChangesetId;
+import dev.piton.model.Digest;
 import dev.piton.store.archive.Archiver;
 import dev.piton.store.archive.BucketOptions;
 import dev.piton.store.archive.BucketRestore;
@@ -17,6 +20,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +40,7 @@ class ArchiveTest {
   @BeforeEach
   void startCluster() throws IOException {
     bucket = new FaultyBucket(directory.resolve("bucket"));
-    cluster = new FakeCluster(directory, 3, 0, new BucketOptions(() -> bucket, "epoch"));
+    cluster = new FakeCluster(directory, 3, 0, new BucketOptions(() -> bucket, "epoch", false));
   }
 
   @AfterEach
@@ -146,7 +150,10 @@ class ArchiveTest {
   @Test
   void restoreToAnEarlierSequenceKeepsTheNewestPolicy() throws IOException {
     landFiles(2);
-    Policy policy = new Policy(1, Policy.EMPTY.revocations(), List.of(), Policy.EMPTY.redactions());
+    BlobId blob = new BlobId(Digest.compute(new byte[1]));
+    Policy policy =
+        new Policy(
+            1, Policy.EMPTY.revocations(), List.of(), new Redactions(Map.of(blob, List.of()), 2));
     cluster.proposeEntry(new UpdatePolicyCommand(0, Policy.CODEC.encode(policy)).encode()).join();
     waitUntilArchived();
 
@@ -155,7 +162,9 @@ class ArchiveTest {
 
     try (Storage storage = Storage.open(target.getParent(), _ -> {})) {
       assertThat(storage.getMain().readTip().sequence()).isEqualTo(1);
-      assertThat(storage.getPolicies().readPolicy()).isEqualTo(policy);
+      Redactions redactions = storage.getPolicies().readPolicy().redactions();
+      assertThat(redactions.getBlobIds()).containsExactly(blob);
+      assertThat(redactions.mayAffect(2L)).as("the restored main reuses that sequence").isTrue();
     }
   }
 
@@ -169,7 +178,8 @@ class ArchiveTest {
     cluster.close();
     bucket.isDown = true;
     cluster =
-        new FakeCluster(directory.resolve("old"), 1, 0, new BucketOptions(() -> bucket, "epoch"));
+        new FakeCluster(
+            directory.resolve("old"), 1, 0, new BucketOptions(() -> bucket, "epoch", false));
     commonEntries.forEach(entry -> cluster.proposeEntry(entry).join());
     landFiles(4);
     bucket.isDown = false;

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.piton.bucket.Bucket;
 import dev.piton.consensus.CorruptLogException;
 import dev.piton.io.FileOperations;
+import dev.piton.model.BlobId;
+import dev.piton.model.Digest;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.ManifestId;
 import dev.piton.model.ObjectId;
@@ -14,6 +17,8 @@ import dev.piton.model.Tree;
 import dev.piton.model.TreeValue;
 import dev.piton.pack.ObjectDiff;
 import dev.piton.pack.PackSet;
+import dev.piton.store.archive.BucketFiles;
+import dev.piton.store.archive.BucketPacks;
 import dev.piton.store.replication.SnapshotRebuild;
 import dev.piton.store.replication.StoreCounters;
 import dev.piton.store.replication.StoreStateMachine;
@@ -21,6 +26,8 @@ import dev.piton.store.storage.CheckpointFiles;
 import dev.piton.store.storage.DatabaseMerge;
 import dev.piton.store.storage.LooseObjects;
 import dev.piton.store.storage.ObjectExchange;
+import dev.piton.store.storage.PackCatalog;
+import dev.piton.store.storage.RangeEvictor;
 import dev.piton.store.storage.RangePlanner;
 import dev.piton.store.storage.RangeSealer;
 import dev.piton.store.storage.RecordingListener;
@@ -35,6 +42,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -308,6 +316,101 @@ class SealingTest extends ClusterTestBase {
         history.assertReadable(storage);
       }
       sealAll(storage);
+      assertIntact(storage);
+    }
+  }
+
+  /** Evicts every range into {@code bucket}, from which {@code storage} then reads. */
+  private static void evictAll(Storage storage, Bucket bucket, Runnable stepListener)
+      throws IOException {
+    PackCatalog catalog = storage.getSealed().getCatalog();
+    for (SealedFile file : catalog.listFiles()) {
+      new BucketFiles(bucket).uploadFile(file, storage.getSealed().getDirectory());
+    }
+    storage.getSealed().setEvictedPacks(new BucketPacks(() -> bucket));
+    new RangeEvictor(storage, stepListener)
+        .evictRanges(catalog, RangeEvictor.listEvictableRanges(catalog));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {10, 11})
+  void crashDuringEvictionLosesNothingAndTheLogAppliesWithoutTheBucket(long seed)
+      throws IOException {
+    landHistory(seed, 40);
+    Random random = new Random(seed);
+    FaultyBucket bucket = new FaultyBucket(directory.resolve("bucket"));
+    Path path = directory.resolve("replica");
+    List<Path> images = new ArrayList<>();
+    try (Storage storage = openStorage(path)) {
+      storage.getSealed().setEvictedPacks(new BucketPacks(() -> bucket));
+      AtomicReference<Object> lastCatalog = new AtomicReference<>();
+      while (storage.getMain().readAppliedIndex() < cluster.getCommittedEntries().size()) {
+        applyLog(storage, 20 + random.nextInt(20));
+        sealAll(storage);
+        evictAll(
+            storage,
+            bucket,
+            () -> {
+              PackCatalog catalog = storage.getSealed().getCatalog();
+              if (!catalog.equals(lastCatalog.getAndSet(catalog)) || random.nextInt(20) == 0) {
+                if (random.nextBoolean()) {
+                  storage.flushWrites();
+                }
+                images.add(linkCrashImage(path));
+              }
+            });
+        assertThat(listTipIds(storage)).allMatch(id -> LooseObjects.isLoose(storage, id));
+      }
+      assertThat(storage.getSealed().getCatalog().listEvictedFiles())
+          .hasSizeGreaterThan(2)
+          .noneMatch(file -> Files.exists(path.resolve("current").resolve(file.name())));
+      assertIntact(storage);
+    }
+
+    for (Path image : images) {
+      try (Storage storage = openStorage(image)) {
+        applyLog(storage, Long.MAX_VALUE); // It has no bucket yet.
+        storage.getSealed().setEvictedPacks(new BucketPacks(() -> bucket));
+        history.assertReadable(storage);
+      }
+    }
+    assertThat(fatalErrors).isEmpty();
+  }
+
+  @Test
+  void wrongOrAbsentBucketIsUnavailableAndNoDamageOfTheStore() throws IOException {
+    landHistory(12, 10);
+    FaultyBucket bucket = new FaultyBucket(directory.resolve("bucket"));
+    try (Storage storage = openReplica("replica")) {
+      sealAll(storage);
+      evictAll(storage, bucket, () -> {});
+      Path pack =
+          directory
+              .resolve("bucket")
+              .resolve(
+                  BucketFiles.getKey(
+                      storage.getSealed().getCatalog().listEvictedFiles().getFirst()));
+      byte[] intact = Files.readAllBytes(pack);
+      byte[] flipped = intact.clone();
+      flipped[10] ^= 1;
+      for (byte[] content :
+          List.of(
+              new byte[0],
+              Arrays.copyOf(intact, intact.length - 1),
+              new byte[intact.length],
+              flipped)) {
+        Files.write(pack, content);
+        storage.getSealed().setEvictedPacks(new BucketPacks(() -> bucket));
+        Lands.assertFailsWith(ErrorCode.UNAVAILABLE, () -> history.assertReadable(storage));
+      }
+      Files.delete(pack);
+      storage.getSealed().setEvictedPacks(new BucketPacks(() -> bucket));
+      Lands.assertFailsWith(ErrorCode.UNAVAILABLE, () -> history.assertReadable(storage));
+      Lands.assertFailsWith(
+          ErrorCode.NOT_FOUND,
+          () -> storage.getObjects().readObject(new BlobId(Digest.compute(intact))));
+
+      Files.write(pack, intact);
       assertIntact(storage);
     }
   }

@@ -9,6 +9,7 @@ import dev.piton.server.backup.BackupDirectory;
 import dev.piton.server.backup.BackupManifest;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -44,6 +45,10 @@ public final class BackupCommand implements Subcommand {
               : "Transferred " + (backup.getTransferredBytes() >> 20) + " MiB");
       BackupManifest manifest =
           isVerifyOnly ? backup.verifyDatabase() : backup.updateBackup(invocation.getClient());
+      Optional<String> notice = manifest.findEvictionNotice();
+      if (notice.isPresent()) {
+        invocation.getStderr().printLine(notice.get());
+      }
       summary =
           new Summary(
               manifest.changeset(),

@@ -60,11 +60,14 @@ final class CompactCommand implements Subcommand {
         invocation
             .getStdout()
             .printLine(
-                "%s: sealed through sequence %d, in %d bytes of packs"
+                "%s: sealed through sequence %d, in %d bytes of packs%s"
                     .formatted(
                         TerminalText.escapeLine(report.store()),
                         report.sealedSequence(),
-                        report.packBytes()));
+                        report.packBytes(),
+                        report.evictedBytes() == 0
+                            ? ""
+                            : "; " + report.evictedBytes() + " more are evicted"));
       }
     }
     if (!failures.isEmpty()) {
@@ -82,7 +85,7 @@ final class CompactCommand implements Subcommand {
       if (e instanceof PitonException error && !error.getCode().isTransient()) {
         throw error;
       }
-      return new CompactionEndpoint.Report(name, 0, 0, true, String.valueOf(e.getMessage()));
+      return new CompactionEndpoint.Report(name, 0, 0, 0, true, String.valueOf(e.getMessage()));
     }
   }
 }

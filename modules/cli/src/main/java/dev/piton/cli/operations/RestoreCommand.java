@@ -7,6 +7,7 @@ import dev.piton.cli.framework.CommandException;
 import dev.piton.cli.framework.ExitCode;
 import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.JsonOption;
+import dev.piton.cli.framework.Output;
 import dev.piton.cli.framework.ProgressReporter;
 import dev.piton.cli.framework.Subcommand;
 import dev.piton.cluster.ClusterShape;
@@ -21,9 +22,11 @@ import dev.piton.server.backup.BackupManifest;
 import dev.piton.server.store.ConfiguredBucket;
 import dev.piton.server.store.StoreRestorer;
 import dev.piton.store.archive.BucketRestore;
+import dev.piton.store.storage.CheckpointFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -95,7 +98,7 @@ public final class RestoreCommand implements Subcommand {
     try (ProgressReporter progress = invocation.startProgress()) {
       summary =
           directory != null
-              ? restoreBackup(directory, progress)
+              ? restoreBackup(directory, progress, invocation.getStderr())
               : restoreBucket(BucketConfig.readFile(requireNonNull(bucketFile)), progress);
     }
     if (json.isEnabled()) {
@@ -108,11 +111,15 @@ public final class RestoreCommand implements Subcommand {
     }
   }
 
-  private Summary restoreBackup(Path backupDirectory, ProgressReporter progress)
+  private Summary restoreBackup(Path backupDirectory, ProgressReporter progress, Output stderr)
       throws IOException {
     try (BackupDirectory backup = BackupDirectory.openForReading(backupDirectory)) {
       progress.updateStatus(() -> "Checking files");
       BackupManifest manifest = backup.verifyDatabase();
+      Optional<String> notice = manifest.findEvictionNotice();
+      if (notice.isPresent()) {
+        stderr.printLine(notice.get());
+      }
       LocalCluster.StoreInitializer initializer =
           config -> {
             progress.updateStatus(() -> "Restoring " + config.name());
@@ -133,7 +140,7 @@ public final class RestoreCommand implements Subcommand {
         new BucketRestore(new ConfiguredBucket(bucket).openBucket(), historyName, targetSequence);
     Tip tip =
         clusterDirectory != null
-            ? restoreCluster(restore, clusterDirectory)
+            ? restoreCluster(restore, bucket, clusterDirectory)
             : StoreRestorer.restoreStore(
                 target -> restore.writeCheckpoint(target).changeset(),
                 restore.getEpoch(),
@@ -143,7 +150,8 @@ public final class RestoreCommand implements Subcommand {
   }
 
   /** Reads the bucket once, since the stores must start from one state and it may still grow. */
-  private static Tip restoreCluster(BucketRestore restore, Path newDirectory) throws IOException {
+  private static Tip restoreCluster(BucketRestore restore, BucketConfig bucket, Path newDirectory)
+      throws IOException {
     if (LocalCluster.exists(newDirectory)) {
       throw new ConfigException(newDirectory, "holds a cluster; a restore needs a new directory");
     }
@@ -160,10 +168,14 @@ public final class RestoreCommand implements Subcommand {
             }
             return tip.changeset();
           };
-      LocalCluster.create(
-          newDirectory,
-          ClusterShape.DEFAULT,
-          config -> StoreRestorer.restoreStore(copy, restore.getEpoch(), config, true));
+      LocalCluster cluster =
+          LocalCluster.create(
+              newDirectory,
+              ClusterShape.DEFAULT,
+              config -> StoreRestorer.restoreStore(copy, restore.getEpoch(), config, true));
+      if (!CheckpointFiles.readCatalog(checkpoint).listEvictedFiles().isEmpty()) {
+        cluster.setBucket(bucket);
+      }
       return tip;
     } finally {
       FileOperations.deleteRecursively(workDirectory);

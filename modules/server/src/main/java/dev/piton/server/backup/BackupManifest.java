@@ -11,6 +11,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -37,6 +40,17 @@ public record BackupManifest(
 
   BackupManifest withFullCheckTime(@Nullable String newTime) {
     return new BackupManifest(formatVersion, epoch, time, changeset, sequence, files, newTime);
+  }
+
+  /** Returns what a user must know if an index has no pack here, which only an eviction causes. */
+  public Optional<String> findEvictionNotice() {
+    Set<String> names = files.stream().map(BackupFile::name).collect(Collectors.toSet());
+    return names.stream()
+            .anyMatch(name ->
+                name.endsWith(".index") && !names.contains(name.replace(".index", "-0.pack")))
+        ? Optional.of(
+            "Evicted history is not in this backup. A cluster that is restored from it needs the same bucket.")
+        : Optional.empty();
   }
 
   public long computeSizeBytes() {

@@ -30,7 +30,12 @@ public final class CompactionEndpoint {
    * @param error why the compaction failed, in the last line only
    */
   public record Report(
-      String store, long sealedSequence, long packBytes, boolean isDone, @Nullable String error) {}
+      String store,
+      long sealedSequence,
+      long packBytes,
+      long evictedBytes,
+      boolean isDone,
+      @Nullable String error) {}
 
   private CompactionEndpoint() {}
 
@@ -94,6 +99,12 @@ public final class CompactionEndpoint {
   private static Report createReport(
       Store store, String storeName, boolean isDone, @Nullable String error) {
     PackStatus status = store.getPacks().getStatus();
-    return new Report(storeName, status.sealedSequence(), status.sizeBytes(), isDone, error);
+    return new Report(
+        storeName,
+        status.sealedSequence(),
+        status.sizeBytes(),
+        status.evictedBytes(),
+        isDone,
+        error);
   }
 }

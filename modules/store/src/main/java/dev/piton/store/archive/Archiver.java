@@ -186,7 +186,7 @@ public final class Archiver implements AutoCloseable {
       machine.saveCheckpoint(workDirectory);
       DatabaseMerge.State state = DatabaseMerge.readState(workDirectory);
       Map<String, SealedFile> sealedFiles =
-          CheckpointFiles.listSealedFiles(workDirectory).stream()
+          CheckpointFiles.readCatalog(workDirectory).listFiles().stream()
               .collect(Collectors.toMap(SealedFile::name, file -> file));
       BucketFiles files = new BucketFiles(history.bucket());
       var checkpoint =

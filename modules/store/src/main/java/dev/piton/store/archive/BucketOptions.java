@@ -8,8 +8,9 @@ import java.io.IOException;
  *
  * @param opener may take seconds or fail, so no request and no start waits for it
  * @param epoch the configured one, which with the history's id names its keys
+ * @param evicts whether the store may drop packs that the bucket holds
  */
-public record BucketOptions(Opener opener, String epoch) {
+public record BucketOptions(Opener opener, String epoch, boolean evicts) {
   /** Returns the same bucket on each successful call. */
   @FunctionalInterface
   public interface Opener {

@@ -74,6 +74,9 @@ final class ChangeResolver {
         rules.checkFile(file, content);
         files.add(file);
         content.forEach(sink);
+        if (content.isEmpty() && value instanceof TreeValue.File named) {
+          objects.readEvictedObjects(named.blob(), sink); // No read of a tip may need the bucket.
+        }
       }
     }
     if (files.isEmpty()) {

@@ -231,10 +231,10 @@ public final class CheckpointFiles {
     }
   }
 
-  /** Returns the packs and indexes that the checkpoint in {@code directory} records. */
-  public static List<SealedFile> listSealedFiles(Path directory) throws IOException {
+  /** Returns the ranges that the checkpoint in {@code directory} records. */
+  public static PackCatalog readCatalog(Path directory) throws IOException {
     try (Database database = Database.openReadOnly(directory, _ -> {})) {
-      return database.getSealed().getCatalog().listFiles();
+      return database.getSealed().getCatalog();
     }
   }
 

@@ -27,7 +27,7 @@ final class ContentChecks {
   private final @Nullable Storage sizes;
 
   /**
-   * @param sizes receives the result of {@link #scanSet}; null unless every set is scanned
+   * @param sizes receives the result of {@link #scanSet}; null unless every local set is scanned
    */
   ContentChecks(Storage actual, @Nullable Storage sizes) {
     this.objects = actual.getObjects();
@@ -41,6 +41,7 @@ final class ContentChecks {
     try {
       sealed
           .getCatalog()
+          .getLocalSets()
           .openSet(set)
           .verifyObjects((id, sizeBytes) -> {
             buffer.addRecord(
@@ -65,7 +66,7 @@ final class ContentChecks {
 
   OptionalLong requireSealed(ObjectId id) {
     byte[] size = sizes == null ? null : sizes.getDatabase().readValue(SIZE_COLUMN, id.toKey());
-    if (sizes == null ? !sealed.mayHaveObject(id) : size == null) {
+    if (sizes == null ? !sealed.mayHaveObject(id) : size == null && !sealed.mayBeEvicted(id)) {
       throw PitonException.notFound(id.describe() + " does not exist");
     }
     return size == null ? OptionalLong.empty() : OptionalLong.of(new Decoder(size).readVarint());
@@ -82,6 +83,7 @@ final class ContentChecks {
 
   /** Returns whether the verification reads the content of every chunk of {@code manifest}. */
   boolean readsAllChunks(Manifest manifest) {
-    return sizes != null || manifest.chunks().stream().noneMatch(sealed::mayHaveObject);
+    return manifest.chunks().stream()
+        .noneMatch(sizes != null ? sealed::mayBeEvicted : sealed::mayHaveObject);
   }
 }

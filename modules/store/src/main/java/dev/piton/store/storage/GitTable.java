@@ -28,11 +28,9 @@ public final class GitTable {
   public record StoredDraft(long index, ChangesetId id) {}
 
   private final Database database;
-  private final ObjectTable objects;
 
-  GitTable(Database database, ObjectTable objects) {
+  GitTable(Database database) {
     this.database = database;
-    this.objects = objects;
   }
 
   public GitRecords openRecords() {
@@ -44,10 +42,9 @@ public final class GitTable {
     return GitRecords.isReferenced(new Session(database.getOpenCount()), id);
   }
 
-  /** Returns whether this replica stores {@code blob}, which a collection may have deleted. */
+  /** Returns whether {@code blob} was uploaded, and no collection has deleted it since. */
   public boolean hasBlob(BlobRef blob) {
-    return database.readValue(Column.LOOKUPS, Keys.encodeUpload(blob.id())) != null
-        || objects.hasObject(blob.getFirstObject());
+    return database.readValue(Column.LOOKUPS, Keys.encodeUpload(blob.id())) != null;
   }
 
   /** Returns a sink that adds replicated records to {@code buffer}. */

@@ -25,6 +25,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -130,11 +131,8 @@ public final class ObjectTable implements TreeSource {
       case Text.Inline inline -> inline.value();
       case Text.Stored(BlobRef blob) -> {
         ByteArrayOutputStream content = new ByteArrayOutputStream();
-        List<BlobId> chunks =
-            blob.manifest() == null
-                ? List.of(blob.id())
-                : readVerified(blob.manifest(), Manifest::decode).chunks();
-        chunks.forEach(chunk -> content.writeBytes(readVerified(chunk, StoredObject::decode)));
+        listChunks(blob)
+            .forEach(chunk -> content.writeBytes(readVerified(chunk, StoredObject::decode)));
         yield content.toString(UTF_8);
       }
     };
@@ -170,7 +168,34 @@ public final class ObjectTable implements TreeSource {
   }
 
   public boolean hasObject(ObjectId id) {
-    return store.findEncoded(id) != null;
+    return findLoose(id) != null
+        || database.getSealed().mayBeEvicted(id)
+        || store.findEncoded(id) != null;
+  }
+
+  /** Copies a sealed object back into RocksDB, unless it is there. */
+  void loosenObject(WriteBuffer buffer, ObjectId id) {
+    if (findLoose(id) == null) {
+      store.addObject(buffer, readObject(id));
+      buffer.spillIfLarge();
+    }
+  }
+
+  /** Passes on the content of {@code blob} that only the bucket has. A write stores it again. */
+  public void readEvictedObjects(BlobRef blob, Consumer<StoredObject> sink) {
+    SealedObjects sealed = database.getSealed();
+    if (!sealed.getCatalog().getEvictedSets().getFiles().isEmpty()) {
+      listChunks(blob).stream()
+          .filter(id -> findLoose(id) == null && sealed.mayBeEvicted(id))
+          .map(this::readObject)
+          .forEach(sink);
+    }
+  }
+
+  private List<BlobId> listChunks(BlobRef blob) {
+    return blob.manifest() == null
+        ? List.of(blob.id())
+        : readVerified(blob.manifest(), Manifest::decode).chunks();
   }
 
   void deleteObject(WriteBuffer buffer, ObjectId id) {

@@ -4,12 +4,12 @@ import dev.piton.consensus.CorruptLogException;
 import dev.piton.model.ObjectKind;
 import dev.piton.pack.FrameCache;
 import dev.piton.pack.PackSet;
+import dev.piton.pack.RangeSource;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
@@ -20,21 +20,32 @@ public final class PackCatalog {
   /** Shared by the databases of a process, such as a store's and that of its verification. */
   static final FrameCache FRAMES = new FrameCache(Runtime.getRuntime().maxMemory() / 16);
 
+  /**
+   * Separate, since a load blocks others of its cache, and no local read may wait for the bucket.
+   */
+  private static final FrameCache EVICTED_FRAMES =
+      new FrameCache(Runtime.getRuntime().maxMemory() / 32);
+
+  /** A read of one set. */
+  @FunctionalInterface
+  interface SetLookup<T> {
+    @Nullable T findResult(PackSet set) throws IOException;
+  }
+
   private final Path directory;
   private final long openCount;
   private final List<SealedRange> ranges;
-  private final List<SealedRange.SetFiles> newestSetsFirst;
-  private final Map<SealedFile, PackSet> setsByIndex = new ConcurrentHashMap<>();
+  private final EvictedPacks evictedPacks;
+  private final Sets localSets;
+  private final Sets evictedSets;
 
-  /** Consecutive reads mostly hit one set, and each other set costs a read of its index. */
-  private final Map<ObjectKind, SealedRange.SetFiles> lastHits = new ConcurrentHashMap<>();
-
-  PackCatalog(Path directory, long openCount, List<SealedRange> ranges) {
+  PackCatalog(Path directory, long openCount, List<SealedRange> ranges, EvictedPacks evictedPacks) {
     this.directory = directory;
     this.openCount = openCount;
     this.ranges = ranges;
-    this.newestSetsFirst =
-        ranges.reversed().stream().flatMap(range -> range.sets().stream()).toList();
+    this.evictedPacks = evictedPacks;
+    this.localSets = new Sets(false);
+    this.evictedSets = new Sets(true);
   }
 
   /** Returns the {@link Database#getOpenCount} that the ranges belong to. */
@@ -46,12 +57,22 @@ public final class PackCatalog {
     return ranges;
   }
 
-  List<SealedRange.SetFiles> getSets() {
-    return newestSetsFirst;
+  Sets getLocalSets() {
+    return localSets;
   }
 
+  /** Returns the sets of which the directory has only the index. */
+  Sets getEvictedSets() {
+    return evictedSets;
+  }
+
+  /** Returns the files in the directory. */
   public List<SealedFile> listFiles() {
     return ranges.stream().flatMap(SealedRange::streamFiles).toList();
+  }
+
+  public List<SealedFile> listEvictedFiles() {
+    return evictedSets.getFiles().stream().flatMap(set -> set.packs().stream()).toList();
   }
 
   /** Returns the last sequence through which the packs have all that main has replaced. */
@@ -63,47 +84,15 @@ public final class PackCatalog {
         .orElse(0);
   }
 
-  /** Returns the first result of {@code lookup} that is not null, over the sets of {@code kind}. */
-  <T> @Nullable T searchSets(ObjectKind kind, SetLookup<T> lookup) throws IOException {
-    SealedRange.SetFiles lastHit = lastHits.get(kind);
-    T result = lastHit == null ? null : lookup.findResult(openSet(lastHit));
-    for (Iterator<SealedRange.SetFiles> sets = newestSetsFirst.iterator();
-        result == null && sets.hasNext(); ) {
-      SealedRange.SetFiles set = sets.next();
-      if (set.kind() == kind && !set.equals(lastHit)) {
-        result = lookup.findResult(openSet(set));
-        if (result != null) {
-          lastHits.put(kind, set);
-        }
-      }
-    }
-    return result;
-  }
-
-  /** A read of one set. */
-  @FunctionalInterface
-  interface SetLookup<T> {
-    @Nullable T findResult(PackSet set) throws IOException;
-  }
-
-  PackSet openSet(SealedRange.SetFiles files) throws IOException {
-    PackSet set = setsByIndex.get(files.index());
-    if (set == null) {
-      set = PackSet.open(directory.resolve(files.index().name()), FRAMES);
-      setsByIndex.put(files.index(), set);
-    }
-    return set;
-  }
-
   /** Returns the catalog in which {@code range} replaces any with the same start. */
   PackCatalog withRange(SealedRange range) {
     Map<Long, SealedRange> rangesByStart = new TreeMap<>();
     Stream.concat(ranges.stream(), Stream.of(range))
         .forEach(item -> rangesByStart.put(item.bounds().afterSequence(), item));
     PackCatalog catalog =
-        new PackCatalog(directory, openCount, List.copyOf(rangesByStart.values()));
-    catalog.setsByIndex.putAll(setsByIndex);
-    catalog.setsByIndex.keySet().retainAll(Set.copyOf(catalog.listFiles()));
+        new PackCatalog(directory, openCount, List.copyOf(rangesByStart.values()), evictedPacks);
+    catalog.localSets.adoptOpenSets(localSets);
+    catalog.evictedSets.adoptOpenSets(evictedSets);
     return catalog;
   }
 
@@ -116,6 +105,87 @@ public final class PackCatalog {
             "database file=%s is missing or does not have size_bytes=%d"
                 .formatted(path, file.sizeBytes()));
       }
+    }
+  }
+
+  /** The local or the evicted sets, newest first. */
+  final class Sets {
+    private final boolean isEvicted;
+    private final List<SealedRange.SetFiles> files;
+    private final Map<SealedFile, PackSet> setsByIndex = new ConcurrentHashMap<>();
+
+    /** Consecutive reads mostly hit one set, and each other set costs a read of its index. */
+    private final Map<ObjectKind, SealedRange.SetFiles> lastHits = new ConcurrentHashMap<>();
+
+    private Sets(boolean isEvicted) {
+      this.isEvicted = isEvicted;
+      this.files =
+          ranges.reversed().stream()
+              .flatMap(
+                  range -> range.sets().stream().filter(set -> range.isEvicted(set) == isEvicted))
+              .toList();
+    }
+
+    List<SealedRange.SetFiles> getFiles() {
+      return files;
+    }
+
+    /**
+     * Returns the first result of {@code lookup} that is not null, over the sets of {@code kind}.
+     */
+    <T> @Nullable T searchSets(ObjectKind kind, SetLookup<T> lookup) throws IOException {
+      SealedRange.SetFiles lastHit = lastHits.get(kind);
+      T result = lastHit == null ? null : lookup.findResult(openSet(lastHit));
+      for (Iterator<SealedRange.SetFiles> sets = files.iterator();
+          result == null && sets.hasNext(); ) {
+        SealedRange.SetFiles set = sets.next();
+        if (set.kind() == kind && !set.equals(lastHit)) {
+          result = lookup.findResult(openSet(set));
+          if (result != null) {
+            lastHits.put(kind, set);
+          }
+        }
+      }
+      return result;
+    }
+
+    PackSet openSet(SealedRange.SetFiles set) throws IOException {
+      PackSet open = setsByIndex.get(set.index());
+      if (open != null) {
+        return open;
+      }
+      Path indexFile = directory.resolve(set.index().name());
+      PackSet opened =
+          isEvicted
+              ? PackSet.open(
+                  indexFile,
+                  EVICTED_FRAMES,
+                  name -> new EvictedPack(set.getPack(name), evictedPacks))
+              : PackSet.open(indexFile, FRAMES);
+      return setsByIndex.computeIfAbsent(set.index(), _ -> opened);
+    }
+
+    private void adoptOpenSets(Sets earlier) {
+      for (SealedRange.SetFiles set : files) {
+        setsByIndex.compute(set.index(), (index, _) -> earlier.setsByIndex.get(index));
+      }
+    }
+  }
+
+  private record EvictedPack(SealedFile file, EvictedPacks source) implements RangeSource {
+    @Override
+    public long readSize() {
+      return file.sizeBytes();
+    }
+
+    @Override
+    public byte[] readRange(long offset, int length) throws IOException {
+      return source.readRange(file, offset, length);
+    }
+
+    @Override
+    public String toString() {
+      return file.name() + " with sha256=" + file.sha256();
     }
   }
 }

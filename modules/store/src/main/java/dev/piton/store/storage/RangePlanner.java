@@ -1,6 +1,9 @@
 package dev.piton.store.storage;
 
 import dev.piton.model.Changeset;
+import dev.piton.model.FileChange;
+import dev.piton.model.TreeValue;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -20,11 +23,14 @@ public final class RangePlanner {
 
   private static final int MIN_WEIGHT_DIVISOR = 16;
 
+  /** A range then has at most about 16 GiB of content. */
+  private static final int BYTES_PER_WEIGHT = 16 << 10;
+
   private final Storage storage;
   private final long maxWeight;
 
   /** The last range at the previous call, and the changesets that were weighed since. */
-  private SealedRange.@Nullable Bounds last;
+  private @Nullable SealedRange last;
 
   private SealedRange.Bounds scanned = new SealedRange.Bounds(0, 0, 0);
 
@@ -72,7 +78,7 @@ public final class RangePlanner {
 
   private void resetIfChanged() {
     List<SealedRange> ranges = storage.getSealed().getCatalog().getRanges();
-    SealedRange.Bounds current = ranges.isEmpty() ? null : ranges.getLast().bounds();
+    SealedRange current = ranges.isEmpty() ? null : ranges.getLast();
     if (!Objects.equals(current, last)) {
       last = current;
       scanned = getStart();
@@ -80,10 +86,12 @@ public final class RangePlanner {
   }
 
   private SealedRange.Bounds getStart() {
-    if (last != null && last.weight() < maxWeight) {
-      return last;
+    if (last != null
+        && last.bounds().weight() < maxWeight
+        && last.state() != SealedRange.State.EVICTED) {
+      return last.bounds();
     }
-    long sequence = last == null ? 0 : last.throughSequence();
+    long sequence = last == null ? 0 : last.bounds().throughSequence();
     return new SealedRange.Bounds(sequence, sequence, 0);
   }
 
@@ -96,10 +104,18 @@ public final class RangePlanner {
   /**
    * A changeset replaces the trees above its files, and a blob and about one more tree for each.
    */
-  private static SealedRange.Bounds addChangeset(SealedRange.Bounds bounds, Changeset changeset) {
+  private SealedRange.Bounds addChangeset(SealedRange.Bounds bounds, Changeset changeset) {
+    long weight = 8;
+    for (Iterator<FileChange> files =
+            changeset.files().iterateFiles(storage.getObjects()::readObject);
+        files.hasNext(); ) {
+      weight +=
+          2
+              + (files.next().value() instanceof TreeValue.File file
+                  ? file.blob().sizeBytes() / BYTES_PER_WEIGHT
+                  : 0);
+    }
     return new SealedRange.Bounds(
-        bounds.afterSequence(),
-        bounds.throughSequence() + 1,
-        bounds.weight() + 8 + 2 * changeset.files().getFileCount());
+        bounds.afterSequence(), bounds.throughSequence() + 1, bounds.weight() + weight);
   }
 }

@@ -59,7 +59,7 @@ public record RangeSealer(Storage storage, Executor executor, Runnable stepListe
       switch (range.state()) {
         case LOOSE -> sealRange(range.bounds());
         case COPIED -> deleteLooseCopies(catalog, range);
-        case SEALED -> {}
+        case SEALED, EVICTED -> {}
       }
     }
   }
@@ -70,25 +70,18 @@ public record RangeSealer(Storage storage, Executor executor, Runnable stepListe
    */
   private void loosenObjects(PackCatalog catalog, SealedRange range, Path workDirectory)
       throws IOException {
-    ObjectTable objects = storage.getObjects();
     WriteBuffer buffer = storage.createBuffer();
-    Consumer<ObjectId> loosen =
-        id -> {
-          if (objects.findLoose(id) == null) {
-            objects.addObject(buffer, objects.readObject(id));
-            buffer.spillIfLarge();
-          }
-        };
+    Consumer<ObjectId> loosen = id -> storage.getObjects().loosenObject(buffer, id);
     SealedRange.Bounds bounds = range.bounds();
     RootWalk walk = new RootWalk(storage, stepListener);
-    if (!catalog.getSets().isEmpty()) {
+    if (!catalog.getRanges().isEmpty()) {
       walk.listObjects(
           walk.readRoot(bounds.afterSequence()),
           walk.readRoot(bounds.throughSequence()),
           0,
           item -> loosen.accept(item.id()));
     }
-    PackCatalog replacement = new PackCatalog(workDirectory, 0, List.of(range));
+    PackCatalog replacement = new PackCatalog(workDirectory, 0, List.of(range), EvictedPacks.NONE);
     for (SealedRange replaced : catalog.getRanges()) {
       if (replaced.bounds().afterSequence() == bounds.afterSequence()) {
         visitObjects(
@@ -106,7 +99,7 @@ public record RangeSealer(Storage storage, Executor executor, Runnable stepListe
 
   private static boolean hasObject(PackCatalog catalog, ObjectId id) {
     try {
-      return catalog.searchSets(id.kind(), set -> set.findContent(id)) != null;
+      return catalog.getLocalSets().searchSets(id.kind(), set -> set.findContent(id)) != null;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -140,6 +133,7 @@ public record RangeSealer(Storage storage, Executor executor, Runnable stepListe
     try {
       for (SealedRange.SetFiles set : range.sets()) {
         catalog
+            .getLocalSets()
             .openSet(set)
             .verifyObjects((id, _) -> {
               stepListener.run();

@@ -13,11 +13,13 @@ import dev.piton.pack.PackSet;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -36,9 +38,18 @@ public final class SealedObjects {
   private final ReadWriteLock filesLock = new ReentrantReadWriteLock();
 
   private volatile @Nullable PackCatalog catalog;
+  private volatile EvictedPacks evictedPacks = EvictedPacks.NONE;
 
   SealedObjects(Database database) {
     this.database = database;
+  }
+
+  public void setEvictedPacks(EvictedPacks source) {
+    evictedPacks = source;
+  }
+
+  public Path getDirectory() {
+    return database.getPath();
   }
 
   public PackCatalog getCatalog() {
@@ -57,7 +68,12 @@ public final class SealedObjects {
     PackCatalog current = catalog;
     if (current == null || !isCurrent(current)) {
       long openCount = database.getOpenCount();
-      current = new PackCatalog(database.getPath(), openCount, SealedRange.readRanges(database));
+      current =
+          new PackCatalog(
+              database.getPath(),
+              openCount,
+              SealedRange.readRanges(database),
+              (pack, offset, length) -> evictedPacks.readRange(pack, offset, length));
       catalog = current;
     }
     return current;
@@ -71,22 +87,53 @@ public final class SealedObjects {
 
   /** Returns null if {@code source} lacks the object, or is no longer current. */
   @Nullable StoredObject findObject(PackCatalog source, ObjectId id) {
-    return searchSets(source, id, set -> set.findObject(id));
+    StoredObject object = searchSets(source, source.getLocalSets(), id, set -> set.findObject(id));
+    // Several indexes can have the prefix. The bucket's time must not count as the disk's.
+    Set<PackSet> triedSets = new HashSet<>();
+    while (object == null) {
+      PackSet candidate =
+          searchSets(
+              source,
+              source.getEvictedSets(),
+              id,
+              set -> !triedSets.contains(set) && set.mayHaveObject(id) ? set : null);
+      if (candidate == null) {
+        return null;
+      }
+      triedSets.add(candidate);
+      try {
+        object = candidate.findObject(id);
+      } catch (IOException | CorruptDataException e) {
+        throw PitonException.unavailable(
+            "cannot read the evicted " + id.describe() + " from the bucket: " + e.getMessage(), e);
+      }
+    }
+    return object;
   }
 
   /** Returns whether an index lists the prefix of {@code id}. It decodes no frame. */
   boolean mayHaveObject(ObjectId id) {
-    return searchSets(getCatalog(), id, set -> set.mayHaveObject(id) ? id : null) != null;
+    return hasPrefix(PackCatalog::getLocalSets, id) || mayBeEvicted(id);
+  }
+
+  boolean mayBeEvicted(ObjectId id) {
+    return hasPrefix(PackCatalog::getEvictedSets, id);
+  }
+
+  private boolean hasPrefix(Function<PackCatalog, PackCatalog.Sets> sets, ObjectId id) {
+    PackCatalog source = getCatalog();
+    return searchSets(source, sets.apply(source), id, set -> set.mayHaveObject(id) ? id : null)
+        != null;
   }
 
   private <T> @Nullable T searchSets(
-      PackCatalog source, ObjectId id, PackCatalog.SetLookup<T> lookup) {
-    if (source.getSets().isEmpty()) {
+      PackCatalog source, PackCatalog.Sets sets, ObjectId id, PackCatalog.SetLookup<T> lookup) {
+    if (sets.getFiles().isEmpty()) {
       return null;
     }
     try {
       return database
-          .runFileRead(() -> Optional.ofNullable(source.searchSets(id.kind(), lookup)))
+          .runFileRead(() -> Optional.ofNullable(sets.searchSets(id.kind(), lookup)))
           .orElse(null);
     } catch (IOException | CorruptDataException e) {
       if (isCurrent(source)) {

@@ -27,11 +27,17 @@ public record SealedRange(Bounds bounds, State state, List<SetFiles> sets) {
     LOOSE,
     /** The files have the objects, and RocksDB may still have copies. */
     COPIED,
-    SEALED
+    SEALED,
+    /** Only the bucket has the packs of blobs. */
+    EVICTED
   }
 
   /** An index, and the packs that it lists. */
   public record SetFiles(ObjectKind kind, SealedFile index, List<SealedFile> packs) {
+    SealedFile getPack(String name) {
+      return packs.stream().filter(pack -> pack.name().equals(name)).findFirst().orElseThrow();
+    }
+
     private static SetFiles readFrom(Decoder input) {
       return new SetFiles(
           ObjectKind.fromCode(input.readByte()),
@@ -45,9 +51,16 @@ public record SealedRange(Bounds bounds, State state, List<SetFiles> sets) {
     }
   }
 
+  boolean isEvicted(SetFiles set) {
+    return state == State.EVICTED && set.kind() == ObjectKind.BLOB;
+  }
+
+  /** Streams the files that the database's directory has. */
   public Stream<SealedFile> streamFiles() {
     return sets.stream()
-        .flatMap(set -> Stream.concat(set.packs().stream(), Stream.of(set.index())));
+        .flatMap(set ->
+            Stream.concat(
+                isEvicted(set) ? Stream.empty() : set.packs().stream(), Stream.of(set.index())));
   }
 
   SealedRange withState(State newState) {

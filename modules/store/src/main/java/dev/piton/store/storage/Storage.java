@@ -48,7 +48,7 @@ public final class Storage implements AutoCloseable {
     this.backlog = new HistoryBacklog(database);
     this.history = new PathHistory(database, main, objects, backlog);
     this.gitCommits = new GitCommitIndex(database, main, objects);
-    this.git = new GitTable(database, objects);
+    this.git = new GitTable(database);
     this.drafts = new DraftIndex(database);
     this.refs = new RefTable(database);
     this.blame = new BlameTable(database);

@@ -190,7 +190,7 @@ public final class StorageVerifier {
                               () -> "path=" + item.path(),
                               () -> content.requireObject(item.id())))));
     }
-    return catalog.getSets().stream()
+    return catalog.getLocalSets().getFiles().stream()
         .<Runnable>map(set ->
             () ->
                 findings.runCheck(
@@ -476,7 +476,8 @@ public final class StorageVerifier {
       findings.runCheck(
           object.id()::describe,
           () -> {
-            if (content.requireObject(chunk).isPresent()) {
+            content.requireObject(chunk);
+            if (objects.findLoose(chunk) != null) {
               objects.readObject(chunk);
             }
           });

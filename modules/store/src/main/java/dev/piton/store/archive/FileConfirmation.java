@@ -1,0 +1,208 @@
+package dev.piton.store.archive;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.piton.api.Deadline;
+import dev.piton.api.Repository;
+import dev.piton.api.ServiceCall;
+import dev.piton.api.ServiceMethod;
+import dev.piton.api.ServiceRegistry;
+import dev.piton.bucket.Bucket;
+import dev.piton.bucket.DirectoryBucket;
+import dev.piton.consensus.ReplicatedLog;
+import dev.piton.consensus.Voter;
+import dev.piton.io.BlockingCalls;
+import dev.piton.model.Codec;
+import dev.piton.model.CorruptDataException;
+import dev.piton.model.Decoder;
+import dev.piton.model.Digest;
+import dev.piton.model.Encoder;
+import dev.piton.model.PitonException;
+import dev.piton.store.storage.SealedFile;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+
+/**
+ * Puts files into the bucket, and has other stores read them back, before this one drops them. A
+ * peer first reads a new random value that this store has written, which shows that both use one
+ * bucket: with a directory on each machine, it would otherwise confirm its own upload. Thread-safe.
+ */
+public final class FileConfirmation {
+  private static final int CONCURRENT_FILE_COUNT = 2;
+  private static final int MAX_CHECK_COUNT = 16;
+  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
+
+  private enum Result {
+    PENDING,
+    INTACT,
+    DAMAGED,
+    OTHER_BUCKET
+  }
+
+  private record Request(String probeKey, Digest probeDigest, SealedFile file) {
+    private void writeTo(Encoder output) {
+      file.writeTo(output.writeString(probeKey).writeDigest(probeDigest));
+    }
+
+    private static Request readFrom(Decoder input) {
+      Request request =
+          new Request(input.readString(), input.readDigest(), SealedFile.readFrom(input));
+      Decoder.check(
+          request.probeKey.matches("probes/[\\w.-]+-eviction"), "a probe's key is invalid");
+      return request;
+    }
+  }
+
+  private static final ServiceMethod<Request, String> CHECK_FILE =
+      new ServiceMethod<>(
+          "bucket.check-file",
+          ServiceCall.Kind.LONG_POLL,
+          new Codec<>(Request::writeTo, Request::readFrom),
+          Codec.STRING);
+
+  private final BucketOptions options;
+  private final String nodeId;
+  private final ReplicatedLog log;
+  private final Function<String, Repository> peers;
+  private final Semaphore checkPermits = new Semaphore(MAX_CHECK_COUNT);
+
+  /** A download can outlast a request, so its caller polls. */
+  private final Cache<Request, CompletableFuture<Result>> checks =
+      Caffeine.newBuilder().expireAfterAccess(Duration.ofMinutes(1)).maximumSize(1024).build();
+
+  public FileConfirmation(
+      BucketOptions options, String nodeId, ReplicatedLog log, Function<String, Repository> peers) {
+    this.options = options;
+    this.nodeId = nodeId;
+    this.log = log;
+    this.peers = peers;
+  }
+
+  public void addHandlers(ServiceRegistry registry) {
+    registry.addHandler(CHECK_FILE, (_, request) -> pollCheck(request).name());
+  }
+
+  /** Returns once the bucket is confirmed to hold {@code files}, which are in {@code directory}. */
+  public void confirmFiles(List<SealedFile> files, Path directory, Runnable stepListener)
+      throws IOException {
+    Bucket bucket = options.opener().openBucket();
+    List<String> voterIds = log.getStatus().voters().stream().map(Voter::nodeId).toList();
+    List<String> checkerIds =
+        voterIds.equals(List.of(nodeId))
+            ? voterIds
+            : voterIds.stream().filter(id -> !id.equals(nodeId)).toList();
+    // A store that cannot reach a directory could load a snapshot whose packs are evicted to it.
+    int requiredCount = Math.max(1, bucket instanceof DirectoryBucket ? checkerIds.size() : 1);
+    String probeKey = "probes/" + options.epoch() + "-" + nodeId + "-eviction";
+    byte[] probe = UUID.randomUUID().toString().getBytes(UTF_8);
+    bucket.writeBytes(probeKey, probe);
+    BucketFiles stored = new BucketFiles(bucket);
+    try {
+      Transfers.streamResults(
+              files,
+              CONCURRENT_FILE_COUNT,
+              file -> {
+                Request request = new Request(probeKey, Digest.compute(probe), file);
+                if (!stored.hasFile(file) || !isConfirmed(request, checkerIds, requiredCount)) {
+                  stored.uploadFile(file, directory);
+                  if (!isConfirmed(request, checkerIds, requiredCount)) {
+                    throw new IOException("the bucket returns other bytes for file=" + file.name());
+                  }
+                }
+                return file;
+              })
+          .forEach(_ -> stepListener.run());
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  /** Returns false if a store reads other bytes, and throws if too few can read any. */
+  private boolean isConfirmed(Request request, List<String> checkerIds, int requiredCount)
+      throws IOException {
+    List<String> failures = new ArrayList<>();
+    int count = 0;
+    for (String id : checkerIds) {
+      try {
+        Result result = awaitCheck(id, request);
+        if (result == Result.DAMAGED) {
+          return false;
+        } else if (result == Result.OTHER_BUCKET) {
+          throw new IOException(
+              "nothing is evicted, because store=%s does not see what store=%s writes to the bucket"
+                  .formatted(id, nodeId));
+        } else if (++count == requiredCount) {
+          return true;
+        }
+      } catch (PitonException e) {
+        failures.add("store=" + id + ": " + e.getMessage());
+      }
+    }
+    throw new IOException(
+        "nothing is evicted, because too few stores can read the bucket: " + failures);
+  }
+
+  private Result awaitCheck(String checkerId, Request request) {
+    Result result = Result.PENDING;
+    while (result == Result.PENDING) {
+      result =
+          checkerId.equals(nodeId)
+              ? pollCheck(request)
+              : Result.valueOf(CHECK_FILE.call(peers.apply(checkerId), request));
+    }
+    return result;
+  }
+
+  private Result pollCheck(Request request) {
+    CompletableFuture<Result> check = checks.get(request, this::startCheck);
+    if (!Deadline.after(POLL_TIMEOUT).awaitCompletion(check)) {
+      return Result.PENDING;
+    }
+    checks.invalidate(request);
+    if (check.isCompletedExceptionally()) {
+      throw PitonException.unavailable(
+          "cannot read the bucket: " + check.exceptionNow().getMessage());
+    }
+    return check.join();
+  }
+
+  private CompletableFuture<Result> startCheck(Request request) {
+    if (!checkPermits.tryAcquire()) {
+      throw PitonException.overloaded("the store checks max_count=" + MAX_CHECK_COUNT + " files");
+    }
+    return BlockingCalls.startCall(() -> {
+      try {
+        return checkFile(request);
+      } finally {
+        checkPermits.release();
+      }
+    });
+  }
+
+  private Result checkFile(Request request) throws IOException {
+    Bucket bucket = options.opener().openBucket();
+    try {
+      if (!Digest.compute(bucket.readBytes(request.probeKey())).equals(request.probeDigest())) {
+        return Result.OTHER_BUCKET;
+      }
+      new BucketFiles(bucket).downloadFile(request.file(), OutputStream.nullOutputStream());
+      return Result.INTACT;
+    } catch (NoSuchFileException _) {
+      return Result.OTHER_BUCKET;
+    } catch (CorruptDataException _) {
+      return Result.DAMAGED;
+    }
+  }
+}
