@@ -28,6 +28,9 @@ final class LocalWalk {
   /** A batch becomes one write. With its last part, it rarely is a humongous object for G1. */
   private static final int BATCH_BYTES = 256 << 10;
 
+  /** A step takes more heap than the frame of a tiny object. */
+  private static final int MAX_BATCH_STEP_COUNT = 512;
+
   /** Reads of trees from a slow disk must not keep a response silent. */
   private static final long MAX_BATCH_NANOS = Duration.ofMillis(100).toNanos();
 
@@ -99,7 +102,7 @@ final class LocalWalk {
   }
 
   private boolean isBatchDue(WalkStep.@Nullable Read lastStep) {
-    return batch.getSizeBytes() >= BATCH_BYTES
+    return batch.getSizeBytes() >= BATCH_BYTES || batchSteps.size() >= MAX_BATCH_STEP_COUNT
         || (!(lastStep instanceof WalkStep.Leaf leaf && leaf.id() instanceof BlobId)
             && System.nanoTime() - batchStartNanos > MAX_BATCH_NANOS);
   }
