@@ -63,6 +63,11 @@ public interface RequestContext {
   /** Ends {@link #offerSlot}, and waits for the capacity if it was taken. */
   default void reclaimSlot() {}
 
+  /** Returns whether this is a request whose response is not known to be large. */
+  default boolean isSmall() {
+    return false;
+  }
+
   /** Returns the subject among whom capacity is shared; empty outside a request. */
   default String getSubject() {
     return "";

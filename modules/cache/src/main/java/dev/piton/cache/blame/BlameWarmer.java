@@ -54,6 +54,10 @@ public final class BlameWarmer implements Runnable {
   private final long scanBytes;
   private @Nullable Scan scan;
   private boolean needsScan = true;
+
+  /** Another scan would then only replace the blames that jobs use with the first in path order. */
+  private boolean hasFilledCapacity;
+
   private long followedSequence = -1;
   private long extendedSequence;
 
@@ -136,7 +140,7 @@ public final class BlameWarmer implements Runnable {
         tracker.readBlames(
             tip, paths.subList(start, Math.min(paths.size(), start + BlameBatch.MAX_PATH_COUNT)));
       }
-      if (needsScan) {
+      if (needsScan && !hasFilledCapacity) {
         scan = new Scan(tip.root());
         needsScan = false;
       }
@@ -155,7 +159,8 @@ public final class BlameWarmer implements Runnable {
     for (Blame blame : tracker.readBlames(tip, batch).blames().values()) {
       current.sizeBytes += BlameVersions.estimateHeapBytes(blame);
     }
-    if (batch.isEmpty() || current.sizeBytes >= scanBytes) {
+    hasFilledCapacity = current.sizeBytes >= scanBytes;
+    if (batch.isEmpty() || hasFilledCapacity) {
       scan = null;
     }
     batch.clear();

@@ -14,7 +14,9 @@ import dev.piton.model.FileChange;
 import dev.piton.model.FileList;
 import dev.piton.model.FileListId;
 import dev.piton.model.ObjectId;
+import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
+import dev.piton.model.TreeValue;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -44,6 +46,9 @@ public final class FeedApplier {
 
   /** A larger changeset is not indexed, which restarts the recent history after it. */
   private static final int MAX_INDEXED_FILE_COUNT = 10_000;
+
+  /** Fewer are mostly versions that a later changeset of the same event has replaced. */
+  private static final int MIN_OMITTED_FILE_COUNT = 64;
 
   private final Upstream upstream;
   private final ObjectCache objects;
@@ -137,30 +142,45 @@ public final class FeedApplier {
         pages.put(object.id(), object);
       }
     }
+    List<RepositoryPath> omittedPaths = new ArrayList<>();
     for (StoredObject header : event.changesets()) {
-      applyChangeset((ChangesetId) header.id(), Changeset.decode(header), pages);
+      for (FileChange change :
+          applyChangeset((ChangesetId) header.id(), Changeset.decode(header), pages)) {
+        // A large file is left to the difference, which no job waits behind.
+        if (change.value() instanceof TreeValue.File file
+            && file.blob().manifest() == null
+            && omittedPaths.size() < MAX_INDEXED_FILE_COUNT
+            && !objects.hasObject(file.blob().id())) {
+          omittedPaths.add(change.path());
+        }
+      }
     }
     // An event omits the trees and blobs that exceed its size.
+    if (omittedPaths.size() >= MIN_OMITTED_FILE_COUNT) {
+      warmer.requestFiles(requireNonNull(position).root(), omittedPaths);
+    }
     warmer.requestTip(requireNonNull(position));
     listener.acceptEvent(requireNonNull(position).sequence(), event);
   }
 
-  private void applyChangeset(
+  /** Returns the files that it has indexed. */
+  private List<FileChange> applyChangeset(
       ChangesetId id, Changeset changeset, Map<ObjectId, StoredObject> pages) {
     Tip tip = Tip.of(id, changeset);
     long previousSequence = requireNonNull(position).sequence();
     if (tip.sequence() <= previousSequence) {
-      return;
+      return List.of();
     }
     List<FileChange> files = new ArrayList<>();
     if (tip.sequence() > previousSequence + 1
         || changeset.files().getFileCount() > MAX_INDEXED_FILE_COUNT
         || !collectFiles(changeset.files(), pages, files)) {
       skipTo(tip);
-      return;
+      return List.of();
     }
     history.addChangeset(new HistoryEntry(id, tip.sequence()), files);
     position = tip;
+    return files;
   }
 
   /** Returns false if the event lacks a page of {@code list}. */

@@ -2,17 +2,26 @@ package dev.piton.cache.feed;
 
 import dev.piton.api.Deadline;
 import dev.piton.api.Tip;
+import dev.piton.api.WalkStep;
+import dev.piton.api.Want;
 import dev.piton.cache.fetch.Fetcher;
 import dev.piton.cache.fetch.Preloader;
 import dev.piton.cache.objects.ObjectCache;
+import dev.piton.model.PathSelection;
 import dev.piton.model.PitonException;
+import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeId;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +43,15 @@ public final class TipWarmer implements Runnable {
 
   /** Hosts and blames still read the trees of recent tips. */
   private static final Duration REPLACED_TREE_LIFETIME = Duration.ofSeconds(5);
+
+  /** More pending loads of files are an import, for which the difference of roots suffices. */
+  private static final int MAX_PENDING_LOAD_COUNT = 2;
+
+  private static final int PATHS_PER_STREAM = 1024;
+
+  /** The walks to some files of one root, and to the trees above them. */
+  private final BlockingQueue<List<WalkStep.Read>> fileLoads =
+      new ArrayBlockingQueue<>(MAX_PENDING_LOAD_COUNT);
 
   private record Replacement(List<TreeId> ids, Deadline evictionTime) {}
 
@@ -70,6 +88,45 @@ public final class TipWarmer implements Runnable {
     return completedTip;
   }
 
+  /**
+   * Loads {@code paths}, which a feed event has changed and omitted, before any difference. Jobs
+   * miss until then, and a difference takes a round trip for each level and reads the earlier
+   * trees.
+   */
+  void requestFiles(TreeId root, List<RepositoryPath> paths) {
+    List<WalkStep.Read> steps = new ArrayList<>();
+    for (int start = 0; hasWarmedTip && start < paths.size(); start += PATHS_PER_STREAM) {
+      PathSelection selection =
+          PathSelection.of(paths.subList(start, Math.min(paths.size(), start + PATHS_PER_STREAM)));
+      steps.add(WalkStep.of(new Want.Walk(root, selection, Want.Depth.CONTENT)));
+    }
+    var _ = fileLoads.offer(steps);
+  }
+
+  /** Waits for {@code timeout}, unless {@link #requestFiles} has been or is called. */
+  private void loadRequestedFiles(Duration timeout, ExecutorService executor)
+      throws InterruptedException {
+    List<WalkStep.Read> steps = fileLoads.poll(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    if (steps != null) {
+      long startNanos = System.nanoTime();
+      long maxBytes = objects.getCapacityBytes() / 4 / Math.max(1, steps.size());
+      // The difference repeats a load that has failed.
+      var _ =
+          executor.invokeAll(
+              steps.stream()
+                  .<Callable<Long>>map(
+                      step -> () -> preloader.loadSteps(List.of(step), true, maxBytes, () -> {}))
+                  .toList());
+      Thread.sleep(computePause(startNanos));
+    }
+  }
+
+  /** During an import, the pause after each load leaves most of the time to jobs. */
+  private static Duration computePause(long startNanos) {
+    return Duration.ofNanos(
+        Math.clamp(2 * (System.nanoTime() - startNanos), 0, MAX_PAUSE.toNanos()));
+  }
+
   public boolean hasWarmedTip() {
     return hasWarmedTip;
   }
@@ -89,22 +146,23 @@ public final class TipWarmer implements Runnable {
         Executors.newFixedThreadPool(
             TipLoad.STREAM_COUNT, Thread.ofPlatform().name("tip-warmer").daemon().factory());
     try {
+      Duration pause = MIN_PAUSE;
       while (true) {
-        Thread.sleep(MIN_PAUSE);
+        loadRequestedFiles(pause, executor);
+        pause = MIN_PAUSE;
         while (!replacements.isEmpty() && replacements.element().evictionTime().isExpired()) {
           objects.evictReplacedTrees(replacements.remove().ids());
         }
         Tip tip = requestedTip;
+        // The files of this tip precede its difference.
+        loadRequestedFiles(Duration.ZERO, executor);
         if (objects.takeLoss() || objects.getTurnoverBytes() >= nextCheckTurnoverBytes) {
           completedRoot = null;
         }
         if (tip != null && (completedRoot == null || !tip.equals(completedTip))) {
           long startNanos = System.nanoTime();
           warmTip(tip, executor);
-          // During an import, the pause leaves most of the time to jobs.
-          Thread.sleep(
-              Duration.ofNanos(
-                  Math.clamp(2 * (System.nanoTime() - startNanos), 0, MAX_PAUSE.toNanos())));
+          pause = pause.plus(computePause(startNanos));
         }
       }
     } catch (InterruptedException _) {

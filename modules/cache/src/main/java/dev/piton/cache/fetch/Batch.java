@@ -49,6 +49,9 @@ final class Batch {
   /** Whether it exceeds its claims, so that a request which meets one follows the batch. */
   volatile boolean isStream;
 
+  /** Whether its owner's client may delay it. */
+  volatile boolean isPaced;
+
   private final Map<LoadKey, Load> loads;
   private final Map<ObjectId, Load> claims = new ConcurrentHashMap<>();
   private final Duration stallTimeout;

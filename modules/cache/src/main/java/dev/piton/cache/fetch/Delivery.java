@@ -13,6 +13,14 @@ interface Delivery {
     return false;
   }
 
+  /** Records that the fetch has waited too long for {@code stream}. */
+  default void leaveStream(Batch stream) {}
+
+  /** Returns whether the fetch loads what {@code stream} has claimed by itself. */
+  default boolean hasLeftStream(Batch stream) {
+    return false;
+  }
+
   /** Returns whether {@link #deliverObjects} can wait for a client. */
   default boolean mayBlock() {
     return false;

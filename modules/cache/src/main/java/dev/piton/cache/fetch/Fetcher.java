@@ -68,6 +68,7 @@ public final class Fetcher {
     private final Walker walker;
     private final Iterable<WalkStep> pendingSteps;
     private @Nullable PathSelection coldPaths;
+    private @Nullable Batch leftStream;
 
     Fetch(List<Want> wants) {
       policyState = policy.beginFetch(wants);
@@ -95,6 +96,16 @@ public final class Fetcher {
               @Override
               public boolean deliverObjects() {
                 return streamObjects(fetchBuffer, sink);
+              }
+
+              @Override
+              public void leaveStream(Batch stream) {
+                leftStream = stream;
+              }
+
+              @Override
+              public boolean hasLeftStream(Batch stream) {
+                return stream.equals(leftStream);
               }
 
               @Override
@@ -197,7 +208,7 @@ public final class Fetcher {
         MissScanner scanner = new MissScanner(objects, fetchBuffer, coldPaths, false);
         // A fetch that follows a stream would otherwise scan its whole walk for each window.
         misses =
-            fetchBuffer.findObject(nextId) == null && loader.isStreaming(nextId)
+            fetchBuffer.findObject(nextId) == null && loader.isStreaming(nextId, delivery)
                 ? scanner.planStep((WalkStep.Read) steps.iterator().next())
                 : scanner.scanSteps(steps.iterator());
         loader.loadMisses(misses, fetchBuffer, delivery);

@@ -102,7 +102,8 @@ final class LocalWalk {
   }
 
   private boolean isBatchDue(WalkStep.@Nullable Read lastStep) {
-    return batch.getSizeBytes() >= BATCH_BYTES || batchSteps.size() >= MAX_BATCH_STEP_COUNT
+    return batch.getSizeBytes() >= BATCH_BYTES
+        || batchSteps.size() >= MAX_BATCH_STEP_COUNT
         || (!(lastStep instanceof WalkStep.Leaf leaf && leaf.id() instanceof BlobId)
             && System.nanoTime() - batchStartNanos > MAX_BATCH_NANOS);
   }

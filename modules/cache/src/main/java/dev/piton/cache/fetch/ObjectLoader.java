@@ -38,6 +38,9 @@ public final class ObjectLoader {
   /** After this, a request that waits for other batches delivers each object as it arrives. */
   private static final Duration SLOW_JOIN_TIME = Duration.ofSeconds(1);
 
+  /** How long a small request follows a stream that advances at the pace of another client. */
+  private static final Duration PACED_JOIN_TIME = Duration.ofMillis(100);
+
   /** A request with more misses holds too much to wait without its slot. */
   private static final int MAX_IDLE_MISS_COUNT = 32;
 
@@ -66,9 +69,9 @@ public final class ObjectLoader {
   }
 
   /** Returns whether a stream is about to bring {@code id}, and probably what follows it. */
-  boolean isStreaming(ObjectId id) {
+  boolean isStreaming(ObjectId id, Delivery delivery) {
     Load load = loads.get(new LoadKey(id, Batch.ANY_REQUEST));
-    return load != null && load.batch.isStream;
+    return load != null && load.batch.isStream && !delivery.hasLeftStream(load.batch);
   }
 
   /**
@@ -93,6 +96,7 @@ public final class ObjectLoader {
     private final FetchBuffer fetchBuffer;
     private final Delivery delivery;
     private final Deadline slowTime = Deadline.after(SLOW_JOIN_TIME);
+    private final Deadline pacedLeaveTime = Deadline.after(PACED_JOIN_TIME);
 
     Loading(FetchBuffer fetchBuffer, Delivery delivery) {
       this.fetchBuffer = fetchBuffer;
@@ -102,6 +106,7 @@ public final class ObjectLoader {
     void shareLoads(List<Miss> misses, int missesHash, int group) {
       Batch batch = new Batch(loads, missesHash, group, stallTimeout);
       batch.isStream = misses.stream().mapToLong(Miss::sizeBytes).sum() > Batch.CLAIM_BYTES;
+      batch.isPaced = delivery.mayBlock();
       Map<Miss, Load> joined = new LinkedHashMap<>();
       try {
         fetchMisses(claimMisses(misses, batch, joined), batch);
@@ -125,7 +130,9 @@ public final class ObjectLoader {
         boolean isFirst = sizeBytes == 0;
         Load running = sizeBytes <= Batch.CLAIM_BYTES ? batch.claimObject(miss.id()) : null;
         sizeBytes += miss.sizeBytes();
-        if (running != null && (isFirst || !batch.isStream)) {
+        if (running != null
+            && !delivery.hasLeftStream(running.batch)
+            && (isFirst || !batch.isStream)) {
           joined.put(miss, running);
           if (isFirst && (batch.isStream || running.batch.isStream)) {
             break;
@@ -163,10 +170,13 @@ public final class ObjectLoader {
                   deadline,
                   "an upstream fetch",
                   isIdle && fetchBuffer.isNearlyEmpty(),
-                  () -> mayLeave && !hedge.isRunning() ? load.batch.stallTime : deadline);
+                  () -> mayLeave && !hedge.isRunning() ? getLeaveTime(load.batch) : deadline);
           if (!fetchBuffer.addIfPresent(loaded) && !load.isCancelled()) {
             if (mayLeave && (!load.isDone() || load.isCompletedExceptionally())) {
               stalled.add(miss);
+              if (isPacedByAnother(load.batch)) {
+                delivery.leaveStream(load.batch);
+              }
             } else if (!load.batch.isStream) {
               unresolved.add(miss);
             }
@@ -181,6 +191,17 @@ public final class ObjectLoader {
       }
       loadApart(unresolved, false);
       loadApart(stalled, true);
+    }
+
+    private Deadline getLeaveTime(Batch joinedBatch) {
+      return isPacedByAnother(joinedBatch) ? pacedLeaveTime : joinedBatch.stallTime;
+    }
+
+    /** Returns whether a large request's client would set the pace of more urgent work. */
+    private boolean isPacedByAnother(Batch joinedBatch) {
+      return joinedBatch.isPaced
+          && joinedBatch.isStream
+          && (delivery.isPreload() || RequestContext.getCurrent().isSmall());
     }
 
     /** Loads {@code misses} in a batch that only equal requests join, or none. */

@@ -43,7 +43,7 @@ public final class Preloader {
           || passCount == MAX_PASS_COUNT) {
         return Math.max(scanner.getHeldBytes(), misses.isEmpty() ? 0 : loadedBytes);
       }
-      boolean isFollowing = loader.isStreaming(misses.getFirst().id());
+      boolean isFollowing = loader.isStreaming(misses.getFirst().id(), Delivery.NONE);
       loader.loadMisses(
           misses,
           fetchBuffer,

@@ -6,6 +6,8 @@ import static dev.piton.cache.CacheFixtures.fetchIds;
 import static dev.piton.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piton.api.FeedEvent;
+import dev.piton.api.FileEdit;
 import dev.piton.api.Tip;
 import dev.piton.api.Want;
 import dev.piton.cache.CacheFixtures;
@@ -19,11 +21,13 @@ import dev.piton.cache.objects.TinyLfuMemory;
 import dev.piton.cache.tip.TipTracker;
 import dev.piton.cache.upstream.Upstream;
 import dev.piton.model.BlobId;
+import dev.piton.model.Changeset;
 import dev.piton.model.ObjectId;
 import dev.piton.model.StoredObject;
 import dev.piton.testing.InMemoryRepository;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
@@ -50,6 +54,7 @@ class TipWarmerTest {
   private final class RunningWarmer implements AutoCloseable {
     final ObjectCache objects;
     final TipWarmer warmer;
+    final Upstream upstream;
     private final Thread thread;
 
     RunningWarmer(long diskBytes) {
@@ -70,7 +75,8 @@ class TipWarmerTest {
                   });
             }
           };
-      ObjectLoader loader = new ObjectLoader(new Upstream(counted), objects);
+      upstream = new Upstream(counted);
+      ObjectLoader loader = new ObjectLoader(upstream, objects);
       Fetcher fetcher = new Fetcher(FetchPolicy.WARM, objects, loader, new TipTracker());
       warmer = new TipWarmer(fetcher, new Preloader(objects, loader), objects);
       thread = Thread.ofPlatform().start(warmer);
@@ -118,6 +124,42 @@ class TipWarmerTest {
 
       assertThat(loadedBlobIds).containsExactlyInAnyOrderElementsOf(listNewBlobs(tip));
       assertThat(running.objects.diskHitCount.sum()).isLessThan(FILE_COUNT / 10);
+    }
+  }
+
+  @Test
+  void filesThatAnEventOmitsAreLoadedWithTheirTreesInOneRequest() {
+    try (RunningWarmer running = new RunningWarmer(DISK_BYTES)) {
+      running.warmTip(firstTip);
+      List<FileEdit> edits = createLargeFiles(FILE_COUNT, 20, random);
+      Tip tip = origin.landFiles(edits);
+      StoredObject header = origin.readObject(tip.changeset());
+      TipTracker tips = new TipTracker();
+      FeedApplier applier =
+          new FeedApplier(
+              running.upstream,
+              running.objects,
+              tips,
+              new RecentHistory(1 << 20),
+              running.warmer,
+              (_, _) -> {});
+      applier.startAt(firstTip);
+      List<StoredObject> pages = new ArrayList<>();
+      Changeset.decode(header)
+          .files()
+          .iterateFiles(id -> {
+            pages.add(origin.readObject(id));
+            return pages.getLast();
+          })
+          .forEachRemaining(_ -> {});
+      long requestCount = running.upstream.requestCount.sum();
+
+      applier.applyEvent(
+          new FeedSubscription(0, running.upstream, origin, tips, applier),
+          new FeedEvent(List.of(header), pages));
+
+      running.warmTip(tip);
+      assertThat(running.upstream.requestCount.sum()).isEqualTo(requestCount + 1);
     }
   }
 

@@ -9,7 +9,9 @@ import static dev.piton.testing.Conditions.waitUntil;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piton.api.Deadline;
 import dev.piton.api.Repository;
+import dev.piton.api.RequestContext;
 import dev.piton.api.Tip;
 import dev.piton.api.Want;
 import dev.piton.cache.CacheOptions;
@@ -30,6 +32,7 @@ import dev.piton.testing.InMemoryRepository;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -175,6 +178,58 @@ class LargeFetchTest {
       stalled.get();
 
       assertThat(ids).isEqualTo(fetchIds(origin, walk)).isEqualTo(stalledIds);
+    }
+  }
+
+  @Test
+  void smallRequestLeavesASlowStreamOnceAndLoadsTheRestTogether() throws Exception {
+    CountDownLatch stallStart = new CountDownLatch(1);
+    CountDownLatch stallEnd = new CountDownLatch(1);
+    AtomicInteger requestCount = new AtomicInteger();
+    InMemoryRepository upstream =
+        new InMemoryRepository() {
+          @Override
+          public void fetch(List<Want> wants, Consumer<StoredObject> sink) {
+            boolean isFirst = requestCount.getAndIncrement() == 0;
+            AtomicInteger objectCount = new AtomicInteger();
+            origin.fetch(
+                wants,
+                object -> {
+                  // One window has passed, and the rest of src/m0 is claimed.
+                  if (isFirst && objectCount.incrementAndGet() == 150) {
+                    stallStart.countDown();
+                    awaitLatch(stallEnd);
+                  }
+                  sink.accept(object);
+                });
+          }
+        };
+    RequestContext smallRequest =
+        new RequestContext() {
+          @Override
+          public Deadline getDeadline() {
+            return Deadline.after(Duration.ofMinutes(1));
+          }
+
+          @Override
+          public boolean isSmall() {
+            return true;
+          }
+        };
+    Tip tip = origin.landFiles(createLargeFiles(1000, 1, random));
+    try (HostCache host = HostCache.open(upstream, new CacheOptions(1 << 20, directory, 1 << 30))) {
+      FutureTask<?> stream = new FutureTask<>(() -> fetchIds(host, createWalk(tip, "src")));
+      Thread.startVirtualThread(stream);
+      awaitLatch(stallStart);
+
+      Want walk = createWalk(tip, "src/m0/p6", "src/m0/p7", "src/m0/p8", "src/m0/p9");
+      List<ObjectId> ids =
+          ScopedValue.where(RequestContext.CURRENT, smallRequest).call(() -> fetchIds(host, walk));
+
+      assertThat(ids).isEqualTo(fetchIds(origin, walk));
+      assertThat(requestCount.get()).isLessThanOrEqualTo(1 + 2);
+      stallEnd.countDown();
+      stream.get();
     }
   }
 

@@ -521,6 +521,11 @@ public final class Ticket implements RequestContext {
     }
   }
 
+  @Override
+  public boolean isSmall() {
+    return requestClass != RequestClass.LARGE;
+  }
+
   public RequestClass getRequestClass() {
     return requestClass;
   }
