@@ -35,11 +35,18 @@ final class CandidateFiles implements AutoCloseable {
 
   private static final int RULED_OUT = -1;
 
+  /**
+   * If the index can only tell binary files, asking it about a smaller one costs more than it
+   * saves.
+   */
+  private static final int MIN_BINARY_LOOKUP_BYTES = 4096;
+
   private final Repository repository;
   private final FileMatcher matcher;
   private final String pattern;
   private final TreeScanner scanner;
   private final Predicate<ObjectId> candidates;
+  private final boolean isNarrowed;
   private final Deque<Batch> batches = new ArrayDeque<>();
   private SearchAccelerator accelerator;
 
@@ -66,11 +73,12 @@ final class CandidateFiles implements AutoCloseable {
     Predicate<ObjectId> indexed = accelerator.findContentCandidates(condition);
     BiPredicate<RepositoryPath, TreeId> byName = matcher.createTreeFilter(accelerator);
     candidates = indexed == null ? _ -> true : indexed;
+    isNarrowed = indexed != null && !condition.equals(TextCondition.ALWAYS);
     TreeScanner.TreeFilter filter =
         new TreeScanner.TreeFilter(
             (directory, tree) ->
                 candidates.test(tree) && (byName == null || byName.test(directory, tree)),
-            byName != null || (indexed != null && !condition.equals(TextCondition.ALWAYS)));
+            byName != null || isNarrowed);
     scanner =
         TreeScanner.listFilesExcept(
             repository,
@@ -120,7 +128,8 @@ final class CandidateFiles implements AutoCloseable {
       blobIndexes[fileIndex] = RULED_OUT;
       if (file.newValue() instanceof TreeValue.File value
           && value.mode() != FileMode.SYMLINK
-          && candidates.test(value.blob().id())
+          && ((!isNarrowed && value.sizeBytes() < MIN_BINARY_LOOKUP_BYTES)
+              || candidates.test(value.blob().id()))
           && matcher.matchesScannedFile(file.path())) {
         blobIndexes[fileIndex] = screened.size();
         screened.add(value.blob());

@@ -71,10 +71,16 @@ final class CandidateSet implements Predicate<ObjectId> {
     private long markParents(int[] edges, long hadMarkedChild) {
       long hasMarkedChild = hadMarkedChild;
       for (int edge : edges) {
+        int node = edge ^ (edge >> 31);
+        long word = marks[node >>> 6];
+        // Marks are rare, so this branch is predictable, unlike one on the kind of the edge.
+        if ((word | hasMarkedChild) == 0) {
+          continue;
+        }
         if (edge >= 0) {
-          hasMarkedChild |= marks[edge >>> 6] >>> edge;
+          hasMarkedChild |= (word >>> node) & 1;
         } else {
-          marks[~edge >>> 6] |= (hasMarkedChild & 1) << ~edge;
+          marks[node >>> 6] = word | (hasMarkedChild << node);
           hasMarkedChild = 0;
         }
       }

@@ -1,6 +1,9 @@
 package dev.piton.search.index;
 
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
@@ -63,9 +66,8 @@ record Segment(long id, Path path, SegmentHeader header, PagedFile file, KeyTabl
   private int[] readInts(PagedFile.Reader reader, long offset, int count) throws IOException {
     long[] words = reader.readWords(file, offset, Math.ceilDiv(count, 2));
     int[] values = new int[count];
-    for (int index = 0; index < count; index++) {
-      values[index] = (int) (words[index >> 1] >>> (index << 5));
-    }
+    MemorySegment.copy(
+        MemorySegment.ofArray(words), JAVA_INT, 0, values, 0, count); // Little-endian.
     return values;
   }
 
