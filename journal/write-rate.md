@@ -62,4 +62,4 @@ The slowest run of 0.6.0 waited 119 s for its virtual processors. The medians of
 - A leader needs 12.4 cores for 14,400 writes a second. No serial thread is saturated: the sequencer would be at 24,000 lands, and the apply thread at 12,500 drafts.
 - 256 writers in a closed loop wait 23 ms for a land and 36 ms for a draft, so latency bounds these rates. Whether more writers raise the rate of drafts was not measured.
 - The Git ids of drafts take about 400 µs each, on one thread. Above 2,500 drafts a second they fall behind. A fetch of a draft derives it on demand, but a push must prove that its commits are new, and is refused until they catch up.
-- Skipped trees are recorded at roughly a tenth of the burst's rate. Until then, a clone with `--filter=tree:0` of a commit inside the burst can be refused.
+- Skipped trees are recorded at roughly a tenth of the burst's rate. Until then, a request by SHA-1 for a tree below a root can be refused by a store that has not served its parent. At first that held for roots too, and a clone with `--filter=tree:0` failed during a burst; a root's record was added after the figures above.

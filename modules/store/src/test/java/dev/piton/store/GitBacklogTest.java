@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.piton.api.FileEdit;
 import dev.piton.api.GitIndex;
 import dev.piton.api.GitObject;
-import dev.piton.api.git.MainDerivation;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.FileMode;
 import dev.piton.model.GitCommitId;
@@ -45,31 +44,45 @@ class GitBacklogTest {
   @ValueSource(longs = {1, 2, 3, 4, 5})
   void editedRootsEqualThoseDerivedFromContent(long seed) {
     Random random = new Random(seed);
+    InMemoryRepository peer = new InMemoryRepository();
     List<ChangesetId> changesets = new ArrayList<>();
+    List<GitId> rootIds = new ArrayList<>();
+    List<GitId> childIds = new ArrayList<>();
     while (changesets.size() < CHANGESET_COUNT) {
-      changesets.add(landOnTip(repository, generateEdits(random)));
+      FileEdit[] edits = generateEdits(random);
+      changesets.add(landOnTip(repository, edits));
+      // The peer never has a backlog.
+      rootIds.add(readRootId(peer.getGitIndex(), landOnTip(peer, edits)));
+      listEntries(peer, peer.readMain().root()).stream()
+          .filter(entry -> entry.mode() == FileMode.DIRECTORY)
+          .forEach(entry -> childIds.add(entry.id()));
     }
-    assertThat(CHANGESET_COUNT).isGreaterThan(MainDerivation.MAX_SHORT_BACKLOG);
     index.readCommit(changesets.getLast());
 
-    List<GitId> rootIds = changesets.stream().map(this::readRootId).toList();
-    assertThat(index.findAllObjects(rootIds, GitIndex.Absence.NO_COMMIT))
-        .as("roots that the backlog left unrecorded")
+    assertThat(changesets).map(changeset -> readRootId(index, changeset)).isEqualTo(rootIds);
+    assertThat(index.findAllObjects(rootIds, GitIndex.Absence.UNCERTAIN))
+        .hasOnlyElementsOfType(GitObject.Directory.class);
+    assertThat(index.findAllObjects(childIds, GitIndex.Absence.NO_COMMIT))
+        .as("trees that the backlog left unrecorded")
         .hasAtLeastOneElementOfType(GitObject.Missing.class);
     for (int position = CHANGESET_COUNT - 1; position >= 0; position -= 7) {
       TreeId root = repository.readChangeset(changesets.get(position)).root();
-      List<GitTreeEntry> entries = new ArrayList<>();
-      GitTreeEntry.addEntries(
-          repository.readTree(root), index.readIdLists(List.of(root)).getFirst(), entries);
-      assertThat(GitId.compute(GitType.TREE, GitTreeEntry.formatTree(entries)))
+      assertThat(
+              GitId.compute(GitType.TREE, GitTreeEntry.formatTree(listEntries(repository, root))))
           .isEqualTo(rootIds.get(position));
     }
-    // This records every root by the other derivation, which fails at a different id.
-    assertThat(index.findAllObjects(rootIds, GitIndex.Absence.NO_OBJECT))
+    assertThat(index.findAllObjects(childIds, GitIndex.Absence.NO_OBJECT))
         .hasOnlyElementsOfType(GitObject.Directory.class);
   }
 
-  private GitId readRootId(ChangesetId changeset) {
+  private static List<GitTreeEntry> listEntries(InMemoryRepository source, TreeId tree) {
+    List<GitTreeEntry> entries = new ArrayList<>();
+    GitTreeEntry.addEntries(
+        source.readTree(tree), source.getGitIndex().readIdLists(List.of(tree)).getFirst(), entries);
+    return entries;
+  }
+
+  private static GitId readRootId(GitIndex index, ChangesetId changeset) {
     return GitCommitHeader.parse(((GitObject.Commit) index.readCommit(changeset)).content()).tree();
   }
 

@@ -24,6 +24,8 @@ import dev.piton.model.BlobRef;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.RepositoryPath;
+import dev.piton.model.TreeId;
+import dev.piton.model.TreeValue;
 import dev.piton.model.git.GitCommitHeader;
 import dev.piton.model.git.GitId;
 import dev.piton.model.git.GitType;
@@ -173,11 +175,12 @@ class GitIdsTest extends ClusterTestBase {
             .toList();
     cluster.setLastVoterRelease(7);
 
-    var commit = (GitObject.Commit) store.getGitIndex().readCommit(lands.get(50));
-    GitId tree = GitCommitHeader.parse(commit.content()).tree();
+    readId(0, lands.get(50));
+    TreeId root = store.readChangeset(lands.get(50)).root();
+    GitId tree = store.getGitIndex().readIdLists(List.of(root)).getFirst().getId(0);
 
-    assertThat(findObject(1, tree))
-        .isEqualTo(new GitObject.Directory(tree, store.readChangeset(lands.get(50)).root()));
+    var child = (TreeValue.Directory) store.readTree(root).members().getFirst().value();
+    assertThat(findObject(1, tree)).isEqualTo(new GitObject.Directory(tree, child.id()));
   }
 
   private void setAnchor(GitId id) {

@@ -3,6 +3,7 @@ package dev.piton.api.git;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Deadline;
+import dev.piton.api.GitObject;
 import dev.piton.api.Repository;
 import dev.piton.model.BlobRef;
 import dev.piton.model.Changeset;
@@ -23,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Derives main in order, and moves its two watermarks. The records of a changeset's trees cost more
- * than its land, so with a backlog only commits and blobs are recorded, and {@link #indexNextTrees}
- * follows later. The caller flushes the records. Not thread-safe.
+ * than its land, so with a backlog only commits, root ids and blobs are recorded, and {@link
+ * #indexNextTrees} follows later. The caller flushes the records. Not thread-safe.
  */
 public final class MainDerivation {
   /** Up to this backlog, each changeset's trees are recorded with its commit. */
@@ -85,6 +86,8 @@ public final class MainDerivation {
           deriveWithTrees(step.id(), changeset);
         } else {
           GitId tree = editor.applyEdits(trees, root, step.edits(), changeset.root());
+          // A clone without trees asks any store for the root by this id.
+          records.addObject(new GitObject.Directory(tree, changeset.root()));
           commits.addCommit(step.id(), changeset, tree);
           records.setMainWatermark(changeset.getLandedSequence());
         }
