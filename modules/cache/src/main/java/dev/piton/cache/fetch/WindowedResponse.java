@@ -56,6 +56,7 @@ final class WindowedResponse implements AutoCloseable {
   private final Delivery delivery;
   private final Semaphore streamPermits;
   private final WalkRecorder recorder;
+  private final RequestContext context = RequestContext.getCurrent();
   private Deadline slowTime = Deadline.after(SLOW_WINDOW_TIME);
   private boolean isEmpty = true;
   private boolean hasPermit;
@@ -103,6 +104,9 @@ final class WindowedResponse implements AutoCloseable {
     }
     windowBytes += FetchBuffer.measureObject(cached);
     undeliveredBytes += cached.estimateHeapBytes();
+    if (!isBulk) {
+      context.expectResponseBytes(windowBytes);
+    }
     boolean isFull = windowBytes >= FetchBuffer.WINDOW_BYTES * (recorder.isInsideExtent() ? 2 : 1);
     boolean isSlow = slowTime.isExpired();
     if (isFull || isSlow) {
@@ -138,7 +142,7 @@ final class WindowedResponse implements AutoCloseable {
     try {
       boolean hasAdvanced = delivery.deliverObjects();
       // Gives a query's next wait its own timeout.
-      RequestContext.getCurrent().beginUpstreamWork();
+      context.beginUpstreamWork();
       return hasAdvanced;
     } catch (RuntimeException e) {
       throw new OutputException(e);

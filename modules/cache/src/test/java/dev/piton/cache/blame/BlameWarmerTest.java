@@ -122,6 +122,19 @@ class BlameWarmerTest {
   }
 
   @Test
+  void scanThatFilledTheCapacityIsNotRepeatedAfterABurst() {
+    origin.landFiles(createFiles("a", 1500));
+    startCache(LARGE_BYTES, 100_000);
+    runWarmer();
+    createFiles("b", 10).forEach(this::landAndFeed);
+
+    warmer.followFeed(Duration.ofMillis(1));
+    warmer.followFeed(Duration.ofSeconds(1));
+
+    assertThat(warmer.scanBatch()).isFalse();
+  }
+
+  @Test
   void warmingStopsAtAHighLandRateAndRescansAfterwards() {
     List<FileEdit> files = createFiles("a", 10);
     origin.landFiles(files);

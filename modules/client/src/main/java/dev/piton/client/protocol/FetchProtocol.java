@@ -95,6 +95,7 @@ public final class FetchProtocol {
 
     private void beginFrames(int sizeBytes) {
       if (!hasStarted) {
+        context.expectResponseBytes(sizeBytes);
         // A response of one object has no other reservation.
         context.holdMemory(sizeBytes);
         hasStarted = true;

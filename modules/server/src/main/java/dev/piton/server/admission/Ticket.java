@@ -60,6 +60,7 @@ public final class Ticket implements RequestContext {
 
   private boolean hasSlot = true;
   private long responseMemoryBytes;
+  private long deferredResponseBytes;
   private long heldBytes;
   private @Nullable MemoryBudget heldBudget;
   private long requestMemoryBytes;
@@ -410,6 +411,13 @@ public final class Ticket implements RequestContext {
     controller.getResponseMemory(requestClass).reserveBytes(this, sizeBytes);
   }
 
+  /**
+   * Calls {@link #reserveResponseMemory} once more than {@link #FREE_BYTES} are expected or sent.
+   */
+  public void deferResponseMemory(long sizeBytes) {
+    deferredResponseBytes = sizeBytes;
+  }
+
   @Override
   public void checkDeadline() {
     checkNotPreempted();
@@ -518,6 +526,9 @@ public final class Ticket implements RequestContext {
             || requestClass == RequestClass.BULK
             || requestClass.isMiss())) {
       moveToClass(RequestClass.LARGE);
+    }
+    if (sizeBytes > FREE_BYTES && deferredResponseBytes > 0 && responseMemoryBytes == 0) {
+      reserveResponseMemory(deferredResponseBytes);
     }
   }
 

@@ -29,7 +29,7 @@ public final class RpcEndpoints {
   /** A read names ids and paths, which take many times their encoded size in memory. */
   private static final int MAX_READ_REQUEST_BYTES = 16 << 20;
 
-  private static final int MAX_LOOKUP_WANT_COUNT = 8;
+  private static final int MAX_SMALL_FETCH_BYTES = 4 << 10;
 
   private final Repository repository;
   private final FeedSource feed;
@@ -117,9 +117,14 @@ public final class RpcEndpoints {
     FetchProtocol.Request request =
         exchange.computeWithMemory(() -> FetchProtocol.Request.CODEC.decodeRequest(body));
     exchange.getReadRecord().setArguments(request.wants());
-    if ((request.wants().size() > 1 || request.wants().stream().anyMatch(RpcEndpoints::isUnbounded))
-        && !(exchange.isFromNode() && isPathLookup(request.wants()))) {
-      exchange.reserveResponseMemory(Long.MAX_VALUE);
+    if (request.wants().size() > 1
+        || request.wants().stream().anyMatch(RpcEndpoints::isUnbounded)) {
+      // Most fetches of a host are small. After a wide land they all wait for the upstream.
+      if (exchange.isFromNode() && body.length <= MAX_SMALL_FETCH_BYTES) {
+        exchange.deferResponseMemory();
+      } else {
+        exchange.reserveResponseMemory(Long.MAX_VALUE);
+      }
     }
     // A fetch throws a rejection only before its first object, so it can be repeated.
     exchange.computeWithMemory(() -> {
@@ -130,19 +135,6 @@ public final class RpcEndpoints {
         throw new UncheckedIOException(e);
       }
     });
-  }
-
-  /**
-   * Most fetches of a host are for the trees along a few paths. After a wide land they all miss,
-   * and a reservation for each would queue them.
-   */
-  private static boolean isPathLookup(List<Want> wants) {
-    return wants.size() <= MAX_LOOKUP_WANT_COUNT
-        && wants.stream()
-            .allMatch(want ->
-                want instanceof Want.Walk walk
-                    && !walk.depth().isRecursive()
-                    && walk.paths().toPaths().size() <= MAX_LOOKUP_WANT_COUNT);
   }
 
   private static boolean isUnbounded(Want want) {

@@ -235,6 +235,11 @@ public final class Exchange {
     }
   }
 
+  /** As {@link #reserveResponseMemory}, but only once the response proves not to be small. */
+  public void deferResponseMemory() {
+    ticket.deferResponseMemory(Limits.MAX_OBJECT_BYTES);
+  }
+
   /** See {@link Ticket#computeWithMemory}. */
   public <T> T computeWithMemory(Supplier<T> read) {
     return ticket.computeWithMemory(read);

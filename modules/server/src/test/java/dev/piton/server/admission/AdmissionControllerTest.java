@@ -139,6 +139,27 @@ class AdmissionControllerTest {
   }
 
   @Test
+  void deferredResponseHoldsMemoryOnlyOnceItIsNotSmall() {
+    controller = AdmissionController.start(AdmissionLimits.of(2, 256 << 20));
+    Consumer<Ticket> smallMiss =
+        ticket -> {
+          ticket.deferResponseMemory(1 << 20);
+          ticket.beginUpstreamWork();
+          ticket.expectResponseBytes(10_000);
+        };
+    for (int count = 0; count < 100; count++) {
+      assertThat(submitWork(NEVER, smallMiss).workResult.join()).isEmpty();
+    }
+    MemoryBudget budget = controller.getResponseMemory(RequestClass.BULK_MISS);
+    assertThat(budget.getReservedBytes()).isZero();
+
+    Consumer<Ticket> growth = ticket -> ticket.expectResponseBytes(100_000);
+    assertThat(submitWork(NEVER, smallMiss.andThen(growth).andThen(growth)).workResult.join())
+        .isEmpty();
+    assertThat(budget.getReservedBytes()).isEqualTo(1 << 20);
+  }
+
+  @Test
   void missesLeaveTheirSlotsAndMemoryToHitsAndFailAsUnavailable() {
     controller = AdmissionController.start(createLimits(1, 100, NEVER));
     Consumer<Ticket> hit = ticket -> ticket.reserveResponseMemory(1000);
