@@ -119,7 +119,8 @@ record NodeProcess(
   public void replace() throws IOException, InterruptedException {
     cluster.stopNode(node.name());
     FileOperations.deleteRecursively(Path.of(node.dataDirectory() + ".mounts"));
-    restart(TraceEvent.FaultAction.WIPE, 0);
+    FileOperations.deleteRecursively(node.dataDirectory());
+    cluster.startNode(node.name(), JoinScript.createLauncher(cluster, node.name(), launcher));
     waitUntilReady();
   }
 

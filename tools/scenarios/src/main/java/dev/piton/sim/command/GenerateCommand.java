@@ -52,6 +52,9 @@ final class GenerateCommand implements Subcommand {
   @Option(names = "--small-contents", description = "Files of about 100 bytes.")
   boolean smallContents;
 
+  @Option(names = "--small-assets", description = "Binary files as small as source files.")
+  boolean smallAssets;
+
   @Option(
       names = "--max-change-files",
       paramLabel = "N",
@@ -142,6 +145,7 @@ final class GenerateCommand implements Subcommand {
             gitFraction);
     RepositoryShape shape =
         RepositoryShape.ofScale(seed, scale, smallContents)
+            .withSmallAssets(smallAssets)
             .withMaxChangeFileCount(maxChangeFileCount);
     Path gitDirectory = Objects.requireNonNullElse(repository, directory.resolve("repo.git"));
     if (repository == null) {

@@ -198,7 +198,7 @@ public final class RepositoryGenerator {
     int size =
         shape.smallContents()
             ? random.nextInt(60, 200)
-            : asset
+            : asset && !shape.smallAssets()
                 ? Distributions.drawLogNormal(random, 480_000, 0.9, 50_000, 12_000_000)
                 : Distributions.drawLogNormal(random, 3000, 1.3, 60, 400_000);
     List<Version> versions = new ArrayList<>();

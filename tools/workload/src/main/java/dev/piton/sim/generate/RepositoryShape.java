@@ -7,10 +7,16 @@ import dev.piton.sim.OptionRanges;
  * The size of a generated repository.
  *
  * @param smallContents files of about 100 bytes, so that millions of them fit on a small disk
+ * @param smallAssets binary files as small as source files, which leaves a quarter of the tip
  * @param maxChangeFileCount the most files that a commit after the initial ones changes
  */
 public record RepositoryShape(
-    long seed, int fileCount, int commitCount, boolean smallContents, int maxChangeFileCount) {
+    long seed,
+    int fileCount,
+    int commitCount,
+    boolean smallContents,
+    boolean smallAssets,
+    int maxChangeFileCount) {
   public static final int MAX_CHANGE_FILE_COUNT = 1800;
 
   private static final double MIN_SCALE = 0.005;
@@ -33,14 +39,22 @@ public record RepositoryShape(
         (int) Math.round(30_000 * scale),
         (int) Math.round(10_000 * scale),
         smallContents,
+        false,
         MAX_CHANGE_FILE_COUNT);
   }
 
   public RepositoryShape withCommitCount(int newCommitCount) {
-    return new RepositoryShape(seed, fileCount, newCommitCount, smallContents, maxChangeFileCount);
+    return new RepositoryShape(
+        seed, fileCount, newCommitCount, smallContents, smallAssets, maxChangeFileCount);
   }
 
   public RepositoryShape withMaxChangeFileCount(int newMaxChangeFileCount) {
-    return new RepositoryShape(seed, fileCount, commitCount, smallContents, newMaxChangeFileCount);
+    return new RepositoryShape(
+        seed, fileCount, commitCount, smallContents, smallAssets, newMaxChangeFileCount);
+  }
+
+  public RepositoryShape withSmallAssets(boolean newSmallAssets) {
+    return new RepositoryShape(
+        seed, fileCount, commitCount, smallContents, newSmallAssets, maxChangeFileCount);
   }
 }
