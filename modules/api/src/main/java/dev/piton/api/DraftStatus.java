@@ -19,7 +19,7 @@ public record DraftStatus(
     String owner,
     @Nullable ChangesetId openDraft,
     List<Landing> landings) {
-  /** {@code draft} landed as {@code changeset}, which has that {@link Changeset#getPosition}. */
+  /** {@code draft} landed as {@code changeset}, which has {@code position} ancestors. */
   public record Landing(ChangesetId draft, ChangesetId changeset, long position) {}
 
   public DraftStatus {
