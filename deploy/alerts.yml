@@ -74,7 +74,7 @@ groups:
         annotations:
           summary: "{{ $labels.node }} has {{ $value | humanizePercentage }} of its disk free."
       - alert: PitonBucketLag
-        expr: piton_bucket_lag_seconds > 10 or piton_bucket_reachable == 0
+        expr: piton_bucket_lag_seconds > 10 or piton_bucket_unreachable > 0
         for: 1m
         labels: {severity: critical}
         annotations:

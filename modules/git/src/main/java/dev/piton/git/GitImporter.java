@@ -15,10 +15,7 @@ import dev.piton.model.RepositoryPath;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
-import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -41,8 +38,8 @@ import org.jspecify.annotations.Nullable;
  * and the calling thread lands batches of commits in order, each after its objects are durable.
  */
 public final class GitImporter {
-  static final int THREAD_COUNT = Math.min(Runtime.getRuntime().availableProcessors(), 8);
-  private static final int MAX_PENDING_COMMIT_COUNT = 2048;
+  static final int THREAD_COUNT = Math.min(Runtime.getRuntime().availableProcessors(), 16);
+
   static final int MAX_BATCH_COMMIT_COUNT = 512;
 
   /** Bounds the store's work for one request, which must not delay lands for long. */
@@ -195,8 +192,7 @@ public final class GitImporter {
       ResumePoint resumePoint)
       throws IOException, InterruptedException {
     try (ObjectUploader uploader = new ObjectUploader(repository, caller);
-        ExecutorService fileExecutor = Executors.newFixedThreadPool(THREAD_COUNT);
-        ExecutorService commitExecutor = Executors.newFixedThreadPool(THREAD_COUNT)) {
+        ExecutorService fileExecutor = Executors.newFixedThreadPool(THREAD_COUNT)) {
       BlobImporter blobs = new BlobImporter(git, repository, caller, uploader, contentBytes);
       CommitConverter converter =
           new CommitConverter(
@@ -215,20 +211,15 @@ public final class GitImporter {
               repository,
               blobs,
               resumePoint,
-              new UnverifiedPaths(resumePoint.landedPaths(), git.getLongNames()));
+              new UnverifiedPaths(resumePoint.landedPaths(), git.getLongNames()),
+              fileExecutor);
       if (base != null && !Objects.equals(base, verifiedCommit)) {
         verifier.verifyResumption(base);
         verifiedCommit = base;
       }
       LandReconciler reconciler = new LandReconciler(repository, blobs, resumePoint);
-      Iterator<ObjectId> remainingCommits = commits.iterator();
-      Deque<Future<Conversion>> conversions = new ArrayDeque<>();
-      try {
-        while (remainingCommits.hasNext() || !conversions.isEmpty()) {
-          while (remainingCommits.hasNext() && conversions.size() < MAX_PENDING_COMMIT_COUNT) {
-            ObjectId id = remainingCommits.next();
-            conversions.add(commitExecutor.submit(() -> converter.convertCommit(id, Set.of())));
-          }
+      try (ConversionQueue conversions = new ConversionQueue(converter, commits)) {
+        while (conversions.hasNext()) {
           List<Conversion> batch = takeBatch(conversions, reconciler);
           // Only the first commit of a batch needs a check, so those before a conflict have landed.
           Conversion first = batch.getFirst();
@@ -248,10 +239,6 @@ public final class GitImporter {
           verifiedCommit = batch.getLast().source().id();
         }
         return true;
-      } finally {
-        commitExecutor.shutdownNow();
-        // A commit thread may be waiting for a queued task.
-        fileExecutor.shutdownNow().forEach(task -> ((Future<?>) task).cancel(false));
       }
     } finally {
       git.closeReaders();
@@ -259,17 +246,16 @@ public final class GitImporter {
   }
 
   /** Waits for the next commit, and takes those behind it that are ready and fit. */
-  private List<Conversion> takeBatch(
-      Deque<Future<Conversion>> conversions, LandReconciler reconciler)
+  private List<Conversion> takeBatch(ConversionQueue conversions, LandReconciler reconciler)
       throws IOException, InterruptedException {
-    while (!Futures.awaitCompletion(conversions.getFirst(), PROGRESS_INTERVAL)) {
+    while (!Futures.awaitCompletion(conversions.getNext(), PROGRESS_INTERVAL)) {
       listener.accept(getProgress());
     }
     List<Conversion> batch = new ArrayList<>();
     Encoder encodedBatch = new Encoder();
     long fileCount = 0;
     do {
-      Conversion conversion = Futures.awaitResult(conversions.getFirst());
+      Conversion conversion = Futures.awaitResult(conversions.getNext());
       ImportedCommit commit = conversion.commit();
       commit.writeTo(encodedBatch);
       fileCount += commit.files().getFileCount();
@@ -282,10 +268,10 @@ public final class GitImporter {
         break;
       }
       batch.add(conversion);
-      conversions.removeFirst();
+      conversions.removeNext();
     } while (batch.size() < MAX_BATCH_COMMIT_COUNT
-        && !conversions.isEmpty()
-        && conversions.getFirst().state() == Future.State.SUCCESS);
+        && conversions.hasNext()
+        && conversions.getNext().state() == Future.State.SUCCESS);
     return batch;
   }
 

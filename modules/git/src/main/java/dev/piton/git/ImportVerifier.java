@@ -13,6 +13,8 @@ import dev.piton.model.TreeId;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
 import org.eclipse.jgit.lib.ObjectId;
 
 /**
@@ -24,7 +26,11 @@ record ImportVerifier(
     Repository repository,
     BlobImporter blobs,
     ResumePoint resumePoint,
-    UnverifiedPaths unverifiedPaths) {
+    UnverifiedPaths unverifiedPaths,
+    ExecutorService executor) {
+  /** Each commit is compared with its parent alone, so the groups of a batch are independent. */
+  private static final int GROUP_COMMIT_COUNT = 32;
+
   /**
    * Checks main's tip against {@code base}, on which the import continues.
    *
@@ -62,7 +68,21 @@ record ImportVerifier(
       roots.add(
           new Pair(commits.get(index).tree(), trees.get(trees.size() - commits.size() + index)));
     }
-    verifyRoots(roots, commits.stream().map(GitCommit::id).toList());
+    List<ObjectId> ids = commits.stream().map(GitCommit::id).toList();
+    List<Future<?>> groups = new ArrayList<>();
+    for (int start = 0; start < ids.size(); start += GROUP_COMMIT_COUNT) {
+      int end = Math.min(start + GROUP_COMMIT_COUNT, ids.size());
+      List<Pair> groupRoots = roots.subList(start, end + 1);
+      List<ObjectId> groupIds = ids.subList(start, end);
+      groups.add(
+          executor.submit(() -> {
+            verifyRoots(groupRoots, groupIds);
+            return groupIds;
+          }));
+    }
+    for (Future<?> group : groups) {
+      Futures.awaitResult(group);
+    }
   }
 
   /** Returns a root from before the last batch, or the oldest one that a shallow clone has. */

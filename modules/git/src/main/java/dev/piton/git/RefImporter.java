@@ -1,5 +1,7 @@
 package dev.piton.git;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.piton.api.Caller;
 import dev.piton.api.GitObject;
 import dev.piton.api.ImportedCommit;
@@ -17,6 +19,7 @@ import dev.piton.model.ErrorCode;
 import dev.piton.model.GitCommitId;
 import dev.piton.model.Limits;
 import dev.piton.model.PitonException;
+import dev.piton.model.StoredObject;
 import dev.piton.model.TreeId;
 import dev.piton.model.git.GitId;
 import dev.piton.model.git.GitTag;
@@ -25,11 +28,9 @@ import dev.piton.query.read.OffMainHistory;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -235,12 +236,15 @@ final class RefImporter {
               repository,
               blobs,
               start,
-              new UnverifiedPaths(start.landedPaths(), git.getLongNames()));
+              new UnverifiedPaths(start.landedPaths(), git.getLongNames()),
+              fileExecutor);
       ChangesetId top = base;
-      for (Iterator<ObjectId> remaining = commits.iterator(); remaining.hasNext(); ) {
-        List<Conversion> batch = convertBatch(converter, remaining);
-        uploader.flush();
-        top = storeBatch(top, batch, verifier, branch);
+      try (ConversionQueue conversions = new ConversionQueue(converter, commits)) {
+        while (conversions.hasNext()) {
+          List<Conversion> batch = convertBatch(conversions);
+          uploader.flush();
+          top = storeBatch(top, batch, verifier, branch);
+        }
       }
       return top;
     } finally {
@@ -248,8 +252,7 @@ final class RefImporter {
     }
   }
 
-  private static List<Conversion> convertBatch(
-      CommitConverter converter, Iterator<ObjectId> commits) throws IOException {
+  private static List<Conversion> convertBatch(ConversionQueue commits) throws IOException {
     List<Conversion> batch = new ArrayList<>();
     Encoder encoded = new Encoder();
     for (long fileCount = 0;
@@ -258,7 +261,8 @@ final class RefImporter {
             && fileCount < GitImporter.MAX_BATCH_FILE_COUNT
             && encoded.getSizeBytes() < LandRequest.OfImport.MAX_BATCH_BYTES / 2;
         fileCount += batch.getLast().commit().files().getFileCount()) {
-      Conversion conversion = converter.convertCommit(commits.next(), Set.of());
+      Conversion conversion = Futures.awaitResult(commits.getNext());
+      commits.removeNext();
       if (conversion.hasSubstitutedFiles()) {
         throw PitonException.invalidRequest(
             "commit " + conversion.source().id().name() + " has names that an export substituted");
@@ -278,9 +282,11 @@ final class RefImporter {
         Retries.sendRequest(() ->
             RefService.IMPORT.call(repository, caller, new RefService.Import(base, commits, null)));
     List<TreeId> roots = new ArrayList<>(List.of(readChangeset(base).root()));
-    for (ChangesetId id : ids) {
-      roots.add(readChangeset(id).root());
+    Map<Object, TreeId> rootsById = new HashMap<>();
+    for (StoredObject object : Retries.sendRequest(() -> repository.readObjects(ids))) {
+      rootsById.put(object.id(), Changeset.decode(object).root());
     }
+    ids.forEach(id -> roots.add(requireNonNull(rootsById.get(id))));
     verifier.verifyCommits(batch.stream().map(Conversion::source).toList(), roots);
     if (branch != null) {
       Retries.sendRequest(() ->

@@ -28,6 +28,7 @@ import dev.piton.server.store.StoreStatusReader;
 import dev.piton.store.Store;
 import dev.piton.store.StoreOptions;
 import dev.piton.store.StoreStatus;
+import dev.piton.store.archive.Archiver;
 import dev.piton.store.archive.BucketOptions;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -206,18 +207,14 @@ final class StoreBackend implements Backend {
         "packs.sequence",
         "The sequence through which history is sealed",
         () -> store.getPacks().getStatus().sealedSequence());
-    store
-        .findArchiver()
-        .ifPresent(archiver -> {
-          meters.addGauge(
-              "bucket.lag.seconds",
-              "On the leader, the time whose writes a restore from the bucket may lack",
-              () -> archiver.getLag().toMillis() / 1e3);
-          meters.addGauge(
-              "bucket.reachable",
-              "0 if the store's last check of the bucket failed",
-              () -> archiver.isReachable() ? 1 : 0);
-        });
+    meters.addGauge(
+        "bucket.lag.seconds",
+        "On a leader with a bucket, the time whose writes a restore from it may lack",
+        () -> store.findArchiver().map(archiver -> archiver.getLag().toMillis() / 1e3).orElse(0.0));
+    meters.addGauge(
+        "bucket.unreachable",
+        "1 if the store's last check of its bucket failed",
+        () -> store.findArchiver().map(Archiver::isReachable).orElse(true) ? 0 : 1);
     meters.addGauge(
         "packs.evicted.bytes",
         "The size of the packs that only the bucket has",

@@ -153,6 +153,7 @@ final class Sealer implements AutoCloseable {
     long maxSequence = Math.min(derivedSequence.getAsLong(), logClient.getTip().sequence());
     sealRanges(
         Math.clamp(CORE_COUNT / 8, 1, 4),
+        -1,
         () ->
             requests.isEmpty()
                 ? planner.findDueRange(
@@ -178,7 +179,9 @@ final class Sealer implements AutoCloseable {
   private void compactHistory(Request request) throws IOException {
     awaitDerivations(request.sequence());
     sealRanges(
-        Math.clamp(CORE_COUNT / 4, 1, 8), () -> planner.findRangeThrough(request.sequence()));
+        Math.clamp(CORE_COUNT / 4, 1, 8),
+        request.sequence(),
+        () -> planner.findRangeThrough(request.sequence()));
     eviction.evictRanges(bounds -> bounds.afterSequence() < request.sequence());
     eviction.keepTipsLocal();
     boolean hasShrunk;
@@ -211,7 +214,9 @@ final class Sealer implements AutoCloseable {
     }
   }
 
-  private void sealRanges(int threadCount, Supplier<Optional<SealedRange.Bounds>> plan)
+  /** {@code compactedSequence} is that of a request to compact, or -1. */
+  private void sealRanges(
+      int threadCount, long compactedSequence, Supplier<Optional<SealedRange.Bounds>> plan)
       throws IOException {
     try (ExecutorService executor =
         Executors.newFixedThreadPool(
@@ -225,8 +230,11 @@ final class Sealer implements AutoCloseable {
           requestFreshSnapshot();
         }
         hasGarbage = true;
-        sealer.sealRange(next.get());
+        sealer.sealRange(next.get(), next.get().throughSequence() == compactedSequence);
         LOGGER.info("sealed the history through sequence={}", next.get().throughSequence());
+      }
+      if (compactedSequence >= 0) {
+        sealer.sealRemainingDrafts();
       }
     }
   }

@@ -6,6 +6,7 @@ import dev.piton.api.FileEdit;
 import dev.piton.api.Repository;
 import dev.piton.api.Tip;
 import dev.piton.model.BlobId;
+import dev.piton.model.ChangesetId;
 import dev.piton.model.Manifest;
 import dev.piton.model.ObjectId;
 import dev.piton.model.RepositoryPath;
@@ -22,7 +23,10 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** Lands seeded edits, moves, reverts and deletions, and records every object of every root. */
+/**
+ * Lands seeded edits, moves, reverts and deletions, creates drafts, and records every object of
+ * every root.
+ */
 final class RandomHistory {
   private final Repository repository;
   private final Random random;
@@ -48,11 +52,22 @@ final class RandomHistory {
         edits.computeIfAbsent(path, this::createEdit);
       }
       edits.put("count", FileEdit.writeText("count", "" + versions.size()));
+      if (random.nextInt(4) == 0) {
+        ChangesetId base =
+            repository.resolveSequence(random.nextLong(repository.readMain().sequence() + 1));
+        FileEdit edit = FileEdit.writeText("d0/e0/draft", "draft " + versions.size());
+        ChangesetId draft = repository.createDraft(Lands.ADMIN, Lands.createChange(base, edit));
+        recordRoot(repository.readChangeset(draft).root(), repository.readMain().sequence() + 1);
+      }
       Lands.landOnTip(repository, edits.values().toArray(FileEdit[]::new));
       Tip tip = repository.readMain();
-      for (StoredObject object : fetchRoot(repository, tip.root())) {
-        versions.putIfAbsent(object.id(), new Version(tip.sequence(), object.decode()));
-      }
+      recordRoot(tip.root(), tip.sequence());
+    }
+  }
+
+  private void recordRoot(TreeId root, long sequence) {
+    for (StoredObject object : fetchRoot(repository, root)) {
+      versions.putIfAbsent(object.id(), new Version(sequence, object.decode()));
     }
   }
 

@@ -98,7 +98,7 @@ class SealingTest extends ClusterTestBase {
     for (var next = planner.findRangeThrough(sequence);
         next.isPresent();
         next = planner.findRangeThrough(sequence)) {
-      sealer.sealRange(next.get());
+      sealer.sealRange(next.get(), false);
     }
   }
 
@@ -248,6 +248,7 @@ class SealingTest extends ClusterTestBase {
         reader.get();
       }
 
+      new RangeSealer(storage, Runnable::run, () -> {}).sealRemainingDrafts();
       Set<ObjectId> tipIds = listTipIds(storage);
       assertThat(history.listIds(Long.MAX_VALUE))
           .filteredOn(id -> LooseObjects.isLoose(storage, id) && !(id instanceof ManifestId))
@@ -271,7 +272,7 @@ class SealingTest extends ClusterTestBase {
         Optional<SealedRange.Bounds> due = planner.findDueRange(sequence, _ -> true);
         if (due.isPresent()) {
           assertThat(planner.findDueRange(sequence, _ -> true)).isEqualTo(due);
-          new RangeSealer(storage, Runnable::run, () -> {}).sealRange(due.get());
+          new RangeSealer(storage, Runnable::run, () -> {}).sealRange(due.get(), false);
           sealedWeight += due.get().weight();
         }
       }

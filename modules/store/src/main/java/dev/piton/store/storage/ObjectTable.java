@@ -167,6 +167,7 @@ public final class ObjectTable implements TreeSource {
     return encoded == null ? null : new StoredObject(id, encoded);
   }
 
+  /** It reads no bucket, and so takes the prefix of an evicted blob for that blob. */
   public boolean hasObject(ObjectId id) {
     return findLoose(id) != null
         || database.getSealed().mayBeEvicted(id)

@@ -1,11 +1,13 @@
 package dev.piton.store.storage;
 
 import dev.piton.consensus.CorruptLogException;
+import dev.piton.model.ObjectId;
 import dev.piton.model.ObjectKind;
 import dev.piton.pack.FrameCache;
 import dev.piton.pack.PackSet;
 import dev.piton.pack.RangeSource;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
@@ -94,6 +96,26 @@ public final class PackCatalog {
     catalog.localSets.adoptOpenSets(localSets);
     catalog.evictedSets.adoptOpenSets(evictedSets);
     return catalog;
+  }
+
+  /** Returns the catalog without the range that starts after {@code afterSequence}. */
+  PackCatalog withoutRange(long afterSequence) {
+    return new PackCatalog(
+        directory,
+        openCount,
+        ranges.stream().filter(range -> range.bounds().afterSequence() != afterSequence).toList(),
+        evictedPacks);
+  }
+
+  /** Returns whether an index lists the prefix of {@code id}. It reports no damage. */
+  boolean mayHaveObject(ObjectId id) {
+    SetLookup<ObjectId> lookup = set -> set.mayHaveObject(id) ? id : null;
+    try {
+      return localSets.searchSets(id.kind(), lookup) != null
+          || evictedSets.searchSets(id.kind(), lookup) != null;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Throws unless each file exists with its size. */

@@ -1,5 +1,7 @@
 package dev.piton.store.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.piton.io.FileOperations;
 import dev.piton.model.CorruptDataException;
 import dev.piton.model.ObjectId;
@@ -8,6 +10,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.OffsetDateTime;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -22,21 +25,76 @@ import java.util.function.Predicate;
  * @param stepListener runs often, and may throw to end the work
  */
 public record RangeSealer(Storage storage, Executor executor, Runnable stepListener) {
-  /** Seals {@code bounds}, which follows the last range, or starts where an existing one does. */
-  public void sealRange(SealedRange.Bounds bounds) throws IOException {
+  /**
+   * Seals {@code bounds}, which follows the last range, or starts where that one does.
+   *
+   * @param includesAllDrafts false to stop at the first changeset off main that is newer than the
+   *     range
+   */
+  public void sealRange(SealedRange.Bounds bounds, boolean includesAllDrafts) throws IOException {
+    PackCatalog catalog = storage.getSealed().getCatalog();
+    SealedRange last = catalog.getRanges().isEmpty() ? null : catalog.getRanges().getLast();
+    boolean isExtension =
+        last != null
+            && last.state() != SealedRange.State.EVICTED
+            && bounds.afterSequence() == last.bounds().afterSequence()
+            && bounds.throughSequence() >= last.bounds().throughSequence();
+    if (!isExtension
+        && bounds.afterSequence() != (last == null ? 0 : last.bounds().throughSequence())) {
+      throw PitonException.unavailable("the store has loaded a snapshot with other ranges");
+    }
+    long sealedIndex = last == null ? 0 : last.entries().throughIndex();
+    long afterIndex = isExtension ? requireNonNull(last).entries().afterIndex() : sealedIndex;
+    OffsetDateTime endTime =
+        storage
+            .getObjects()
+            .readChangeset(storage.getMain().readChangesetId(bounds.throughSequence()))
+            .description()
+            .time();
+    long throughIndex =
+        new RootWalk(storage, stepListener)
+            .streamOffMain(
+                new SealedRange.Entries(sealedIndex, storage.getMain().readAppliedIndex()))
+            .takeWhile(item ->
+                includesAllDrafts || !item.changeset().description().time().isAfter(endTime))
+            .mapToLong(RootWalk.OffMainChangeset::index)
+            .max()
+            .orElse(sealedIndex);
+    sealRange(catalog, bounds, new SealedRange.Entries(afterIndex, throughIndex));
+  }
+
+  /** Writes the last range again if changesets off main have followed it, unless it is evicted. */
+  public void sealRemainingDrafts() throws IOException {
+    List<SealedRange> ranges = storage.getSealed().getCatalog().getRanges();
+    if (!ranges.isEmpty()
+        && ranges.getLast().state() == SealedRange.State.SEALED
+        && new RootWalk(storage, stepListener)
+            .streamOffMain(
+                new SealedRange.Entries(
+                    ranges.getLast().entries().throughIndex(),
+                    storage.getMain().readAppliedIndex()))
+            .findAny()
+            .isPresent()) {
+      sealRange(ranges.getLast().bounds(), true);
+    }
+  }
+
+  private void sealRange(
+      PackCatalog catalog, SealedRange.Bounds bounds, SealedRange.Entries entries)
+      throws IOException {
     SealedObjects sealed = storage.getSealed();
-    PackCatalog catalog = sealed.getCatalog();
     Path workDirectory = storage.getDatabase().getSealingDirectory();
     FileOperations.deleteRecursively(workDirectory);
     Files.createDirectory(workDirectory);
     try {
       SealedRange range =
-          new RangeWriter(storage, bounds, workDirectory, executor, stepListener).writeRange();
+          new RangeWriter(storage, bounds, entries, workDirectory, executor, stepListener)
+              .writeRange();
       loosenObjects(catalog, range, workDirectory);
       stepListener.run();
-      catalog = sealed.addRange(catalog, range, workDirectory);
+      PackCatalog updated = sealed.addRange(catalog, range, workDirectory);
       stepListener.run();
-      deleteLooseCopies(catalog, range);
+      deleteLooseCopies(updated, range);
     } catch (UncheckedIOException e) {
       throw e.getCause();
     } finally {
@@ -57,7 +115,7 @@ public record RangeSealer(Storage storage, Executor executor, Runnable stepListe
         throw PitonException.unavailable("the store has loaded a snapshot");
       }
       switch (range.state()) {
-        case LOOSE -> sealRange(range.bounds());
+        case LOOSE -> sealRange(catalog, range.bounds(), range.entries());
         case COPIED -> deleteLooseCopies(catalog, range);
         case SEALED, EVICTED -> {}
       }

@@ -1,5 +1,7 @@
 package dev.piton.store.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.piton.model.CorruptDataException;
 import dev.piton.model.Decoder;
 import dev.piton.model.ObjectId;
@@ -22,9 +24,9 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
- * Writes the packs of one range: the trees and blobs that its changesets replaced, less those of
- * its last root. They depend on main alone, so stores with equal heaps and the same zstd write
- * equal files. Not thread-safe.
+ * Writes the packs of one range: the trees and blobs that its changesets replaced or, off main,
+ * added, less those of its last root. They depend on the history alone, so stores with equal heaps
+ * and the same zstd write equal files. Not thread-safe.
  */
 final class RangeWriter {
   /** Changesets, pages and manifests stay loose: they are small, and queries read them in order. */
@@ -36,6 +38,7 @@ final class RangeWriter {
 
   private final Storage storage;
   private final SealedRange.Bounds bounds;
+  private final SealedRange.Entries entries;
   private final Path directory;
   private final Executor executor;
   private final Runnable stepListener;
@@ -46,11 +49,13 @@ final class RangeWriter {
   RangeWriter(
       Storage storage,
       SealedRange.Bounds bounds,
+      SealedRange.Entries entries,
       Path directory,
       Executor executor,
       Runnable stepListener) {
     this.storage = storage;
     this.bounds = bounds;
+    this.entries = entries;
     this.directory = directory;
     this.executor = executor;
     this.stepListener = stepListener;
@@ -74,8 +79,25 @@ final class RangeWriter {
             }
           });
     }
+    PackCatalog earlier = storage.getSealed().getCatalog().withoutRange(bounds.afterSequence());
+    walk.streamOffMain(entries)
+        .map(RootWalk.OffMainChangeset::changeset)
+        .forEach(changeset ->
+            walk.listObjects(
+                storage.getObjects().readChangeset(requireNonNull(changeset.parent())).root(),
+                changeset.root(),
+                bounds.throughSequence(),
+                item -> {
+                  // A landed draft shares its blobs with main. Those that another range has are no
+                  // longer loose.
+                  if (!isInLastRoot.test(item.id())
+                      && (storage.getObjects().findLoose(item.id()) != null
+                          || !earlier.mayHaveObject(item.id()))) {
+                    addItem(item);
+                  }
+                }));
     writeSets();
-    return new SealedRange(bounds, SealedRange.State.COPIED, List.copyOf(sets));
+    return new SealedRange(bounds, entries, SealedRange.State.COPIED, List.copyOf(sets));
   }
 
   private void addItem(PackItem item) {
@@ -107,7 +129,15 @@ final class RangeWriter {
   }
 
   private SealedRange.SetFiles writeSet(ObjectKind kind, List<ObjectId> ids) throws IOException {
-    String name = "p" + bounds.afterSequence() + "-" + bounds.throughSequence() + "-" + sets.size();
+    String name =
+        "p"
+            + bounds.afterSequence()
+            + "-"
+            + bounds.throughSequence()
+            + "-"
+            + entries.throughIndex()
+            + "-"
+            + sets.size();
     Path indexFile;
     try (var writer =
         new PackSetWriter(directory, name, PackSetWriter.DEFAULT_PACK_BYTES, executor)) {

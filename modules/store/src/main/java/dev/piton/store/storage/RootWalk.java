@@ -1,5 +1,7 @@
 package dev.piton.store.storage;
 
+import dev.piton.model.Changeset;
+import dev.piton.model.Decoder;
 import dev.piton.model.ObjectId;
 import dev.piton.model.TreeId;
 import dev.piton.pack.ObjectDiff;
@@ -8,6 +10,7 @@ import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Compares the roots of main, for the trees and blobs that can be sealed.
@@ -17,6 +20,27 @@ import java.util.stream.LongStream;
 record RootWalk(Storage storage, Runnable stepListener) {
   TreeId readRoot(long sequence) {
     return storage.getObjects().readChangeset(storage.getMain().readChangesetId(sequence)).root();
+  }
+
+  /** A changeset off main, and the log entry that stored it. */
+  record OffMainChangeset(long index, Changeset changeset) {}
+
+  Stream<OffMainChangeset> streamOffMain(SealedRange.Entries entries) {
+    return streamOffMain(storage.getDatabase(), storage.getObjects(), entries);
+  }
+
+  static Stream<OffMainChangeset> streamOffMain(
+      Database database, ObjectTable objects, SealedRange.Entries entries) {
+    var range =
+        new RecordStreams.KeyRange(
+            Keys.DRAFT_PREFIX,
+            Keys.encodeDraft(entries.afterIndex() + 1),
+            Keys.encodeDraft(entries.throughIndex() + 1));
+    return RecordStreams.streamRecords(database, Column.MAIN, range)
+        .map(record ->
+            new OffMainChangeset(
+                Keys.decodeNumber(record.key()),
+                objects.readChangeset(new Decoder(record.value()).readChangesetId())));
   }
 
   /** Lists the objects of {@code target} that {@code base} lacks at the same path. */

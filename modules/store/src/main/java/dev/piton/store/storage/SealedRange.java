@@ -7,11 +7,12 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The record of the trees and blobs that consecutive changesets of main replaced.
+ * The record of the trees and blobs that consecutive changesets of main replaced, and that some
+ * changesets off main added.
  *
  * @param sets their files, each of which has objects of one kind
  */
-public record SealedRange(Bounds bounds, State state, List<SetFiles> sets) {
+public record SealedRange(Bounds bounds, Entries entries, State state, List<SetFiles> sets) {
   static final byte[] KEY_PREFIX = {'P'};
 
   /**
@@ -20,6 +21,9 @@ public record SealedRange(Bounds bounds, State state, List<SetFiles> sets) {
    * @param weight estimates their number of objects
    */
   public record Bounds(long afterSequence, long throughSequence, long weight) {}
+
+  /** The changesets off main, drafts and those of branches, that these log entries stored. */
+  public record Entries(long afterIndex, long throughIndex) {}
 
   /** Stored by ordinal. */
   public enum State {
@@ -64,7 +68,7 @@ public record SealedRange(Bounds bounds, State state, List<SetFiles> sets) {
   }
 
   SealedRange withState(State newState) {
-    return new SealedRange(bounds, newState, newState == State.LOOSE ? List.of() : sets);
+    return new SealedRange(bounds, entries, newState, newState == State.LOOSE ? List.of() : sets);
   }
 
   /** A range that extends another has the same key, and so replaces it. */
@@ -74,6 +78,8 @@ public record SealedRange(Bounds bounds, State state, List<SetFiles> sets) {
         new Encoder()
             .writeVarint(bounds.throughSequence())
             .writeVarint(bounds.weight())
+            .writeVarint(entries.afterIndex())
+            .writeVarint(entries.throughIndex())
             .writeByte(state.ordinal())
             .writeList(sets, SetFiles::writeTo);
     buffer.addRecord(
@@ -92,6 +98,7 @@ public record SealedRange(Bounds bounds, State state, List<SetFiles> sets) {
                             Keys.decodeNumber(record.key()),
                             input.readVarint(),
                             input.readVarint()),
+                        new Entries(input.readVarint(), input.readVarint()),
                         State.values()[input.readByte()],
                         input.readList(SetFiles::readFrom))))
         .toList();

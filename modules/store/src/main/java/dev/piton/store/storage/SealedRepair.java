@@ -1,5 +1,7 @@
 package dev.piton.store.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.piton.api.Tip;
 import dev.piton.model.BlobId;
 import dev.piton.model.CorruptDataException;
@@ -11,6 +13,7 @@ import dev.piton.pack.PackItem;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -54,6 +57,8 @@ final class SealedRepair {
   void repairRanges(Path files, boolean hasPeerRecords) throws IOException {
     SealedObjects sealed = database.getSealed();
     List<SealedRange.Bounds> lostRanges = new ArrayList<>();
+    List<SealedRange.Entries> lostEntries = new ArrayList<>();
+    long lastIndex = 0;
     long lastSequence = 0;
     for (SealedRange range : sealed.getCatalog().getRanges()) {
       if (range.state() != SealedRange.State.LOOSE && isIntact(range, files)) {
@@ -61,8 +66,10 @@ final class SealedRepair {
       } else {
         sealed.writeRange(sealed.getCatalog(), range.withState(SealedRange.State.LOOSE));
         lostRanges.add(range.bounds());
+        lostEntries.add(range.entries());
       }
       lastSequence = range.bounds().throughSequence();
+      lastIndex = range.entries().throughIndex();
     }
     if (lostRanges.isEmpty() && !hasPeerRecords) {
       return;
@@ -81,6 +88,22 @@ final class SealedRepair {
                 .mapToObj(
                     sequence -> new Roots(readRoot(sequence), readRoot(sequence - 1), sequence))
                 .toList());
+      }
+    }
+    lostEntries.add(new SealedRange.Entries(lastIndex, main.readAppliedIndex()));
+    for (SealedRange.Entries entries : lostEntries) {
+      Iterator<List<Roots>> batches =
+          RootWalk.streamOffMain(database, objects, entries)
+              .map(RootWalk.OffMainChangeset::changeset)
+              .map(changeset ->
+                  new Roots(
+                      objects.readChangeset(requireNonNull(changeset.parent())).root(),
+                      changeset.root(),
+                      0))
+              .gather(Gatherers.windowFixed(BATCH_CHANGESET_COUNT))
+              .iterator();
+      while (batches.hasNext()) {
+        restoreObjects(batches.next());
       }
     }
   }
