@@ -85,6 +85,10 @@ final class ApiServer implements AutoCloseable {
     ConnectionBudget connections =
         new ConnectionBudget(limits.getConnectionMemoryBytes(), admission.getConnectionMemory());
     NodeMetrics.addAdmissionMetrics(meters, admission, connections);
+    meters.addGauge(
+        "policy.version",
+        "The version of the access policy that the node enforces",
+        () -> backend.getRepository().getPolicy().version());
     auditLog = new AuditLog(config.name(), config.dataDirectory());
     meters.addCounter(
         "audit.dropped.lines",

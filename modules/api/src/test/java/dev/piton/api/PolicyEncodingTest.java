@@ -1,0 +1,52 @@
+package dev.piton.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piton.model.BlobId;
+import dev.piton.model.RepositoryPath;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class PolicyEncodingTest {
+  private static final BlobId BLOB = BlobId.parse("ab".repeat(32));
+
+  /** Stores keep this encoding, so a later release may only append fields. */
+  private static final String ENCODED =
+      String.join(
+          "",
+          "0142",
+          "04", // The policy's version.
+          "01026964" + "01017305", // The token ids, and the subjects.
+          "0114"
+              + "017203"
+              + "0169"
+              + "0161"
+              + "01016b0176"
+              + "0173"
+              + "010170"
+              + "00"
+              + "00"
+              + "00", // The rules.
+          "01" + BLOB + "00" + "07"); // The redactions.
+
+  @Test
+  void encodingIsStable() {
+    Policy policy = Policy.EMPTY.withRevocations(Policy.EMPTY.revocations().addTokenId("id"));
+    policy =
+        policy
+            .withRevocations(policy.revocations().addSubject("s", 5))
+            .withRule(
+                new TrustRule(
+                    "r",
+                    0,
+                    new TrustRule.Condition("i", "a", Map.of("k", "v")),
+                    new TrustRule.Grant("s", List.of(RepositoryPath.of("p")), List.of(), false),
+                    null))
+            .withRedactions(new Redactions(Map.of(BLOB, List.of()), 7));
+
+    assertThat(HexFormat.of().formatHex(Policy.CODEC.encode(policy))).isEqualTo(ENCODED);
+    assertThat(Policy.CODEC.decode(HexFormat.of().parseHex(ENCODED))).isEqualTo(policy);
+  }
+}
