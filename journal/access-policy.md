@@ -43,6 +43,8 @@ knowledge, through `Caller.CURRENT`. The sequencer has no such thread, so each l
 
 `iat` has whole seconds, so a token issued just after `revoke --subject` would have been revoked too. Tokens carry `iat_ms`.
 
+Without the fence, or without the check after the empty entry below, three tests of `PolicyTest` fail.
+
 ## Redaction
 
 | Option | Verdict |
@@ -61,8 +63,10 @@ knowledge, through `Caller.CURRENT`. The sequencer has no such thread, so each l
 That is 12 µs for a checkout of 300 files, of about 10 ms of the host's CPU. End to end the difference is noise: 300 hosted checkouts of 197 files, alternately with no and 5,000 redactions,
 took 10.6 and 11.2, 9.7 and 10.0, 10.7 and 10.4, 9.6 and 7.7 ms of host CPU each. The whole feature was not timed against a build without it.
 
-- **The tip stays readable.** The leader scans the tip, announces the list, commits an empty entry so that the lands in flight are applied, and scans the new trees. Later lands with the blob are refused.
+- **The tip stays readable.** The leader scans the tip, announces the list, commits an empty entry so that the lands in flight are applied, and checks the changesets since the scan. Later lands with the blob are refused.
   The policy records that sequence, and reads of later changesets skip the checks below.
+- **The scan** reads every tree, since no index maps a blob to its paths. On 3 million files it took 7 to 9 s and 21 CPU-seconds at a load average of 120: past a request's deadline, and while it held the lock
+  that a revocation needs. It now runs in the background on half of the cores, and `piton redact` polls it. Decoding each tree once, and building no path for a small file, left 17 CPU-seconds (8 to 10 s).
 - **Streams.** An archive or a patch has sent its status before it reaches the blob, so a client saw a reset instead of a 410. They now scan their trees first.
 - **Grep.** Skipping the file would be a silent wrong answer. Failing only when the index makes it a candidate would let a user guess the secret a few characters at a time. So the selection decides, and not the pattern.
 - **Blame** has no content in the API, and so passed the check of objects. It gets the check of an archive.

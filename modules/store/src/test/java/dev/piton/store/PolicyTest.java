@@ -4,6 +4,7 @@ import static dev.piton.api.FileEdit.writeText;
 import static dev.piton.store.Lands.ADMIN;
 import static dev.piton.store.Lands.assertFailsWith;
 import static dev.piton.store.Lands.createChange;
+import static dev.piton.store.Lands.landOnTip;
 import static dev.piton.testing.Conditions.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -91,6 +92,7 @@ class PolicyTest extends ClusterTestBase {
   void redactionIsRefusedIfALandInFlightBringsItsBlobToTheTip() {
     store.createDraft(ADMIN, createChange(GENESIS, writeText("draft", "text")));
     List<BlobId> blobs = List.of(new BlobId(Digest.compute("text".getBytes(UTF_8))));
+    waitUntil(() -> PolicyService.PREPARE_REDACTION.call(store, ADMIN, blobs));
     cluster.holdProposals();
     CompletableFuture<LandResult> land = startHeldWrite(() -> landFile(writer, "f"));
     CompletableFuture<Policy> redaction =
@@ -101,5 +103,21 @@ class PolicyTest extends ClusterTestBase {
     assertThat(land.join()).isInstanceOf(LandResult.Landed.class);
     assertThatThrownBy(redaction::join).hasMessageContaining("land its removal first");
     assertThat(store.getPolicy()).isEqualTo(Policy.EMPTY);
+  }
+
+  @Test
+  void refusedRedactionSucceedsOnceTheRemovalHasLanded() {
+    landOnTip(store, writeText("d/f", "text"));
+    List<BlobId> blobs = List.of(new BlobId(Digest.compute("text".getBytes(UTF_8))));
+    Runnable prepare =
+        () -> waitUntil(() -> PolicyService.PREPARE_REDACTION.call(store, ADMIN, blobs));
+    assertThatThrownBy(prepare::run).hasMessageContaining("d/f");
+
+    landOnTip(store, writeText("d/f", "other"));
+    prepare.run();
+
+    assertThat(PolicyService.REDACT.call(store, ADMIN, blobs).redactions().getCleanSequence())
+        .isEqualTo(2);
+    assertFailsWith(ErrorCode.REDACTED, () -> store.readObject(blobs.getFirst()));
   }
 }

@@ -9,6 +9,7 @@ import dev.piton.api.ServiceRegistry;
 import dev.piton.api.TrustRule;
 import dev.piton.model.BlobId;
 import dev.piton.model.Codec;
+import dev.piton.model.Decoder;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -50,6 +51,17 @@ public final class PolicyService {
    * absent.
    */
   public static final ServiceMethod<List<BlobId>, Policy> REDACT = createChange("redact", BLOB_IDS);
+
+  /**
+   * Has the leader scan main's tip for the blobs, and returns whether that has ended. In a large
+   * repository, {@link #REDACT} is OVERLOADED until then.
+   */
+  public static final ServiceMethod<List<BlobId>, Boolean> PREPARE_REDACTION =
+      new ServiceMethod<>(
+          "policy.prepare-redaction",
+          ServiceCall.Kind.WRITE,
+          BLOB_IDS,
+          new Codec<>((isDone, encoder) -> encoder.writeBoolean(isDone), Decoder::readBoolean));
 
   public static final ServiceMethod<List<BlobId>, Policy> UNREDACT =
       createChange("unredact", BLOB_IDS);

@@ -36,7 +36,12 @@ public final class RedactCommand implements Subcommand {
       throw new CommandException(ExitCode.USAGE, "expected either BLOB_ID or --list");
     }
     if (!isListing) {
-      PolicyCommands.changePolicy(invocation, PolicyService.REDACT, parseIds(ids), json);
+      List<BlobId> blobIds = parseIds(ids);
+      while (!PolicyService.PREPARE_REDACTION.call(
+          invocation.getClient(), invocation.getCaller(), blobIds)) {
+        invocation.printWarning("waiting for the leader to scan main's tip");
+      }
+      PolicyCommands.changePolicy(invocation, PolicyService.REDACT, blobIds, json);
       return;
     }
     List<String> blobs =

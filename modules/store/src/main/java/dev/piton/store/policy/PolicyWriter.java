@@ -37,7 +37,11 @@ public final class PolicyWriter {
   }
 
   public void addHandlers(ServiceRegistry registry) {
+    Redactor redactor = new Redactor(storage, logClient);
     registry.addHandler(PolicyService.READ, (caller, _) -> readPolicy(caller));
+    registry.addHandler(
+        PolicyService.PREPARE_REDACTION,
+        (caller, ids) -> redactor.prepareRedaction(readPolicy(caller), ids));
     addChange(
         registry,
         PolicyService.REVOKE_TOKEN,
@@ -51,14 +55,8 @@ public final class PolicyWriter {
                     .addSubject(subject, logClient.readTime().toInstant().toEpochMilli())));
     addChange(registry, PolicyService.ADD_RULE, PolicyWriter::addRule);
     addChange(registry, PolicyService.REMOVE_RULE, PolicyWriter::removeRule);
-    addChange(
-        registry,
-        PolicyService.REDACT,
-        (old, ids) -> new Redactor(storage, logClient).redactBlobs(old, ids));
-    addChange(
-        registry,
-        PolicyService.UNREDACT,
-        (old, ids) -> new Redactor(storage, logClient).unredactBlobs(old, ids));
+    addChange(registry, PolicyService.REDACT, redactor::redactBlobs);
+    addChange(registry, PolicyService.UNREDACT, redactor::unredactBlobs);
   }
 
   private <Q> void addChange(

@@ -2,62 +2,125 @@ package dev.piton.store.policy;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.api.Deadline;
 import dev.piton.api.Policy;
 import dev.piton.api.Redactions;
-import dev.piton.api.Tip;
 import dev.piton.model.BlobId;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.Manifest;
 import dev.piton.model.ManifestId;
 import dev.piton.model.ObjectId;
 import dev.piton.model.PitonException;
-import dev.piton.model.RepositoryPath;
-import dev.piton.model.Tree;
-import dev.piton.model.TreeId;
-import dev.piton.model.TreeValue;
 import dev.piton.store.entry.UploadCommand;
 import dev.piton.store.replication.LogClient;
 import dev.piton.store.storage.ObjectTable;
 import dev.piton.store.storage.Storage;
 import dev.piton.store.storage.UploadTable;
-import java.util.ArrayList;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Computes one change of the redactions, on the leader. Not thread-safe. */
+/** Computes the changes of the redactions, on the leader. Thread-safe. */
 final class Redactor {
-  private record Subtree(RepositoryPath path, TreeId id) {}
+  private static final Duration SCAN_WAIT = Duration.ofSeconds(2);
 
   private final Storage storage;
   private final LogClient logClient;
 
-  /**
-   * The trees that have no redacted file, so that a second scan reads only what has landed since.
-   */
-  private final Set<TreeId> cleanTrees = ConcurrentHashMap.newKeySet();
+  /** Guarded by this. One scan runs at a time. */
+  private @Nullable TipScan lastScan;
 
   Redactor(Storage storage, LogClient logClient) {
     this.storage = storage;
     this.logClient = logClient;
   }
 
+  /**
+   * Returns whether the scan that {@link #redactBlobs} needs has ended, after a short wait. It
+   * delays no other change.
+   */
+  boolean prepareRedaction(Policy old, List<BlobId> ids) {
+    return awaitScan(resolveRedactions(old, ids)).isPresent();
+  }
+
   Policy redactBlobs(Policy old, List<BlobId> ids) {
-    ids.forEach(storage.getObjects()::findBlob);
-    Set<BlobId> blobs = new HashSet<>(old.redactions().getBlobIds());
-    blobs.addAll(ids);
-    Redactions next = resolveObjects(blobs, old.redactions().getCleanSequence());
-    // The long scan and its usual refusal come first, and so affect no land.
-    checkTip(next);
+    Redactions next = resolveRedactions(old, ids);
+    long scannedSequence =
+        awaitScan(next)
+            .orElseThrow(
+                () -> PitonException.overloaded("the scan of main's tip is still running"));
+    dropScan();
     logClient.getFence().announcePolicy(old.withRedactions(next));
     // Once this entry is applied, so is every land that was checked without the new list.
     LogClient.awaitApplied(
         logClient.proposeEntry(new UploadCommand(0, List.of()), null), LogClient.COMMIT_TIMEOUT);
-    return old.withRedactions(next.withCleanSequence(checkTip(next)));
+    long tipSequence = logClient.getTip().sequence();
+    ObjectTable objects = storage.getObjects();
+    try {
+      for (long sequence = scannedSequence + 1; sequence <= tipSequence; sequence++) {
+        objects
+            .readChangeset(storage.getMain().readChangesetId(sequence))
+            .files()
+            .iterateFiles(objects::readObject)
+            .forEachRemaining(
+                file -> next.checkChunks(file.path(), file.value(), objects::readObject));
+      }
+    } catch (PitonException e) {
+      throw translateFailure(e);
+    }
+    return old.withRedactions(next.withCleanSequence(tipSequence));
+  }
+
+  private Redactions resolveRedactions(Policy old, List<BlobId> ids) {
+    ids.forEach(storage.getObjects()::findBlob);
+    Set<BlobId> blobs = new HashSet<>(old.redactions().getBlobIds());
+    blobs.addAll(ids);
+    return resolveObjects(blobs, old.redactions().getCleanSequence());
+  }
+
+  /** Returns the sequence of a tip without {@code redactions}, or nothing while a scan runs. */
+  private OptionalLong awaitScan(Redactions redactions) {
+    TipScan scan = findScan(redactions);
+    Deadline deadline = Deadline.after(SCAN_WAIT);
+    if (!deadline.awaitCompletion(scan.getResult()) || !scan.getRedactions().equals(redactions)) {
+      return OptionalLong.empty();
+    }
+    try {
+      return OptionalLong.of(deadline.awaitResult(scan.getResult(), "the scan of main's tip"));
+    } catch (PitonException e) {
+      dropScan();
+      throw translateFailure(e);
+    }
+  }
+
+  /** Starts a scan unless one of these redactions exists, or one of others is running. */
+  private synchronized TipScan findScan(Redactions redactions) {
+    if (lastScan == null
+        || (lastScan.getResult().isDone() && !lastScan.getRedactions().equals(redactions))) {
+      lastScan = new TipScan(storage.getObjects(), redactions, logClient.getTip());
+    }
+    return lastScan;
+  }
+
+  /** A later call then sees a removal that has landed since. */
+  private synchronized void dropScan() {
+    if (lastScan != null && lastScan.getResult().isDone()) {
+      lastScan = null;
+    }
+  }
+
+  private static PitonException translateFailure(PitonException failure) {
+    return failure.getCode() != ErrorCode.REDACTED
+        ? failure
+        : PitonException.invalidRequest(
+            "main's tip has that content, so land its removal first; a read of the tip would fail with: "
+                + failure.getMessage());
   }
 
   /** A blob that is not redacted is no error, so that the call can be repeated. */
@@ -93,46 +156,5 @@ final class Redactor {
           manifest.blob(), Stream.<ObjectId>concat(Stream.of(id), ownChunks).toList());
     });
     return new Redactions(objectsByBlob, cleanSequence);
-  }
-
-  /**
-   * Returns the sequence of a tip that has none of {@code redactions}. It scans level by level, in
-   * parallel.
-   */
-  private long checkTip(Redactions redactions) {
-    Tip tip = logClient.getTip();
-    try {
-      List<Subtree> level = List.of(new Subtree(RepositoryPath.ROOT, tip.root()));
-      while (!level.isEmpty()) {
-        level =
-            level.parallelStream()
-                .filter(tree -> cleanTrees.add(tree.id()))
-                .flatMap(tree -> checkTree(redactions, tree).stream())
-                .toList();
-      }
-    } catch (PitonException e) {
-      throw e.getCode() != ErrorCode.REDACTED
-          ? e
-          : PitonException.invalidRequest(
-              "main's tip has that content, so land its removal first; a read of the tip would fail with: "
-                  + e.getMessage());
-    }
-    return tip.sequence();
-  }
-
-  /** Returns the directories and shards of {@code tree}. */
-  private List<Subtree> checkTree(Redactions redactions, Subtree tree) {
-    ObjectTable objects = storage.getObjects();
-    List<Subtree> children = new ArrayList<>();
-    for (Tree.Member member : objects.parseTree(objects.readObject(tree.id())).members()) {
-      RepositoryPath path =
-          member instanceof Tree.Entry entry ? tree.path().resolve(entry.name()) : tree.path();
-      if (member.value() instanceof TreeValue.Directory directory) {
-        children.add(new Subtree(path, directory.id()));
-      } else {
-        redactions.checkChunks(path, member.value(), objects::readObject);
-      }
-    }
-    return children;
   }
 }

@@ -100,6 +100,11 @@ public final class ObjectTable implements TreeSource {
             ForkJoinPool.commonPool());
   }
 
+  /** As {@link #readTree}, for a scan whose trees must not evict those that lands use. */
+  public Tree readTreeOnce(TreeId id) {
+    return readVerified(id, Tree::decode);
+  }
+
   /** Parses a tree without caching it, so that a walk of old history does not evict the tip. */
   public Tree parseTree(StoredObject object) {
     Tree tree = parsedTrees.getIfPresent((TreeId) object.id());
