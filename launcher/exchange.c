@@ -14,7 +14,7 @@
 #include <sys/un.h>
 #include <unistd.h>
 
-enum { INPUT_BUFFER_BYTES = 32 << 10, EAGER_SEND_BYTES = 32 << 10, MAX_ERROR_BYTES = 16 << 10 };
+enum { INPUT_BUFFER_BYTES = 128 << 10, EAGER_SEND_BYTES = 32 << 10, MAX_ERROR_BYTES = 16 << 10, MIN_UNBUFFERED_BYTES = 32 << 10 };
 
 struct buffer pending_replies;
 int exchange_timeout_seconds = HOST_TIMEOUT_SECONDS;
@@ -64,7 +64,7 @@ static size_t receive_available(void *bytes, size_t size) {
 
 static size_t receive_part(char *bytes, size_t size) {
   if (input_start == input_end) {
-    if (size >= sizeof input) return receive_available(bytes, size);
+    if (size >= MIN_UNBUFFERED_BYTES) return receive_available(bytes, size);
     input_start = 0;
     input_end = receive_available(input, sizeof input);
   }

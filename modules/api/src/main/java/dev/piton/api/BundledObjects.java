@@ -57,8 +57,8 @@ public final class BundledObjects implements ObjectSource {
   }
 
   @Override
-  public byte[] decodeContent(StoredObject object) {
-    return fallback.decodeContent(object);
+  public void decodeContent(StoredObject object, byte[] output, int offset) {
+    fallback.decodeContent(object, output, offset);
   }
 
   @Override

@@ -72,9 +72,16 @@ public interface ObjectSource extends TreeSource {
     return readObjects(List.of(id)).getFirst();
   }
 
-  /** As {@link StoredObject#decode}. A source that has verified the object does not hash it. */
+  /** As {@link StoredObject#decode()}. A source that has verified the object does not hash it. */
   default byte[] decodeContent(StoredObject object) {
-    return object.decode();
+    byte[] content = new byte[object.getSizeBytes()];
+    decodeContent(object, content, 0);
+    return content;
+  }
+
+  /** As above, into {@link StoredObject#getSizeBytes} of {@code output}. */
+  default void decodeContent(StoredObject object, byte[] output, int offset) {
+    object.decode(output, offset);
   }
 
   /** As {@link Tree#decode}. A cache returns its own parsed copy, and never goes upstream. */

@@ -206,6 +206,16 @@ public abstract sealed class CacheRepository implements Repository, AutoCloseabl
   }
 
   @Override
+  public void decodeContent(StoredObject object, byte[] output, int offset) {
+    try {
+      objects.decodeContent(object, output, offset);
+    } catch (CorruptDataException e) {
+      objects.discardObject(object.id(), e);
+      ObjectCache.copyContent(object, readObject(object.id()).decode(), output, offset);
+    }
+  }
+
+  @Override
   public Tree readTree(TreeId id) {
     return fetcher.readObject(id).getTree();
   }

@@ -97,6 +97,16 @@ public final class HostCache extends CacheRepository {
   }
 
   @Override
+  public void decodeContent(StoredObject object, byte[] output, int offset) {
+    byte[] content = decodedBlobs.takeContent(object.id());
+    if (content != null) {
+      ObjectCache.copyContent(object, content, output, offset);
+    } else {
+      super.decodeContent(object, output, offset);
+    }
+  }
+
+  @Override
   public Tip awaitTip(long afterSequence, Duration timeout) {
     return poller.awaitTip(afterSequence, Deadline.after(timeout));
   }

@@ -65,7 +65,7 @@ public final class BlobDecoder {
     if (sizeBytes > buffer.length) {
       buffer = new byte[Math.min(2 * sizeBytes, Limits.MAX_OBJECT_BYTES)];
     }
-    boolean wasCompressed = StoredObject.decodeInto(bytes, offset, end, buffer);
+    boolean wasCompressed = StoredObject.decodeInto(bytes, offset, end, buffer, 0);
     try {
       sink.acceptContent(buffer, sizeBytes, wasCompressed);
     } catch (IOException e) {

@@ -28,21 +28,12 @@ final class Compression {
     }
   }
 
-  /**
-   * The output buffer has exactly {@code sizeBytes}, so a frame cannot expand past its stated size.
-   */
-  static byte[] decompress(byte[] source, int offset, int sizeBytes) {
-    byte[] content = new byte[sizeBytes];
-    decompress(source, offset, source.length - offset, content, sizeBytes);
-    return content;
-  }
-
-  /** Fills the first {@code sizeBytes} of {@code content}. */
-  static void decompress(byte[] source, int offset, int length, byte[] content, int sizeBytes) {
+  /** Fills {@code sizeBytes} of {@code output}, so a frame cannot expand past its stated size. */
+  static void decompress(byte[] source, int offset, int length, byte[] output, int outputOffset, int sizeBytes) {
     ZstdDecompressCtx context =
         Objects.requireNonNullElseGet(DECOMPRESSORS.poll(), ZstdDecompressCtx::new);
     try {
-      int actualBytes = context.decompressByteArray(content, 0, sizeBytes, source, offset, length);
+      int actualBytes = context.decompressByteArray(output, outputOffset, sizeBytes, source, offset, length);
       Decoder.check(actualBytes == sizeBytes, "a zstd frame is shorter than its stated size");
     } catch (ZstdException e) {
       throw new CorruptDataException("invalid zstd frame: " + e.getMessage(), e);

@@ -16,7 +16,13 @@ public record Digest(long word0, long word1, long word2, long word3) {
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
   public static Digest compute(byte[] content) {
-    return fromBytes(createHasher().digest(content), 0);
+    return compute(content, 0, content.length);
+  }
+
+  public static Digest compute(byte[] bytes, int offset, int length) {
+    MessageDigest hasher = createHasher();
+    hasher.update(bytes, offset, length);
+    return fromBytes(hasher.digest(), 0);
   }
 
   /** Returns a new SHA-256 instance, for content that arrives in parts. */

@@ -50,21 +50,28 @@ public record StoredObject(ObjectId id, byte[] encoded) {
    * Returns the uncompressed bytes; throws {@link CorruptDataException} unless they match the id.
    */
   public byte[] decode() {
-    byte[] content = decodeVerified();
-    if (content.length != getSizeBytes() || !Digest.compute(content).equals(id.digest())) {
-      throw new CorruptDataException("the content of " + id.describe() + " does not match its id");
-    }
+    byte[] content = new byte[getSizeBytes()];
+    decode(content, 0);
     return content;
   }
 
-  /** As {@link #decode} without its check, for an instance on which that has succeeded. */
+  /** As {@link #decode()}, into {@link #getSizeBytes} of {@code output}. */
+  public void decode(byte[] output, int offset) {
+    decodeVerified(output, offset);
+    if (!Digest.compute(output, offset, getSizeBytes()).equals(id.digest())) {
+      throw new CorruptDataException("the content of " + id.describe() + " does not match its id");
+    }
+  }
+
+  /** As {@link #decode()} without its check, for an instance on which that has succeeded. */
   public byte[] decodeVerified() {
-    return switch (encoded[0]) {
-      case CODEC_NONE -> Arrays.copyOfRange(encoded, HEADER_BYTES, encoded.length);
-      case CODEC_ZSTD -> Compression.decompress(encoded, HEADER_BYTES, getSizeBytes());
-      default ->
-          throw new CorruptDataException(id.describe() + " has the unknown codec=" + encoded[0]);
-    };
+    byte[] content = new byte[getSizeBytes()];
+    decodeVerified(content, 0);
+    return content;
+  }
+
+  public void decodeVerified(byte[] output, int offset) {
+    decodeInto(encoded, 0, encoded.length, output, offset);
   }
 
   public void writeTo(Encoder encoder) {
@@ -82,20 +89,20 @@ public record StoredObject(ObjectId id, byte[] encoded) {
   }
 
   /**
-   * As {@link #decodeVerified}, from a range of {@code bytes} to the start of {@code content}.
+   * As {@link #decodeVerified()}, from a range of {@code bytes} to {@code contentOffset}.
    * Returns whether it was compressed.
    */
-  static boolean decodeInto(byte[] bytes, int offset, int end, byte[] content) {
+  static boolean decodeInto(byte[] bytes, int offset, int end, byte[] content, int contentOffset) {
     int start = offset + HEADER_BYTES;
     int sizeBytes = readSize(bytes, offset);
     if (bytes[offset] == CODEC_ZSTD) {
-      Compression.decompress(bytes, start, end - start, content, sizeBytes);
+      Compression.decompress(bytes, start, end - start, content, contentOffset, sizeBytes);
       return true;
     }
     Decoder.check(
         bytes[offset] == CODEC_NONE && end - start == sizeBytes,
         "an object has an unknown codec or a wrong size");
-    System.arraycopy(bytes, start, content, 0, sizeBytes);
+    System.arraycopy(bytes, start, content, contentOffset, sizeBytes);
     return false;
   }
 }

@@ -1,5 +1,6 @@
 package dev.piton.cache.objects;
 
+import dev.piton.model.Decoder;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.piton.api.WalkStep;
@@ -228,6 +229,22 @@ public final class ObjectCache implements AutoCloseable {
   public byte[] decodeContent(StoredObject object) {
     CachedObject cached = peekObject(object.id());
     return cached == null ? object.decode() : cached.object().decodeVerified();
+  }
+
+  /** As above, into the stated size of {@code object} at {@code offset}. */
+  public void decodeContent(StoredObject object, byte[] output, int offset) {
+    CachedObject cached = peekObject(object.id());
+    if (cached != null && cached.object().getSizeBytes() == object.getSizeBytes()) {
+      cached.object().decodeVerified(output, offset);
+    } else {
+      object.decode(output, offset);
+    }
+  }
+
+  /** Throws unless {@code content} has the size that {@code object} states. */
+  public static void copyContent(StoredObject object, byte[] content, byte[] output, int offset) {
+    Decoder.check(content.length == object.getSizeBytes(), "an object's stated size is wrong");
+    System.arraycopy(content, 0, output, offset, content.length);
   }
 
   /** Makes {@code id} a miss, since the disk's copy has passed its checksum and is wrong. */

@@ -1,5 +1,6 @@
 package dev.piton.server.http;
 
+import java.net.UnixDomainSocketAddress;
 import dev.piton.api.RequestWaits;
 import java.io.IOException;
 import java.net.StandardSocketOptions;
@@ -105,8 +106,10 @@ final class ClientChannel {
    * Returns whether a write may exceed {@link #PROGRESS_BYTES}. A client that has been slow would
    * then seem stalled.
    */
-  boolean isFastNode() {
-    return !wasLastWriteSlow && Authenticator.isFromNode(request);
+  boolean takesLargeWrites() {
+    return !wasLastWriteSlow
+        && (Authenticator.isFromNode(request)
+            || request.getConnectionMetaData().getLocalSocketAddress() instanceof UnixDomainSocketAddress);
   }
 
   /** Returns when the last write of the response ended, or else when the request arrived. */

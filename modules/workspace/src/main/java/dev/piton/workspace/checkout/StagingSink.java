@@ -34,8 +34,13 @@ import org.jspecify.annotations.Nullable;
  * finally the state. Not thread-safe.
  */
 public final class StagingSink implements FileSink, AutoCloseable {
+  /** Writes an object's verified content, on any thread. */
+  interface ContentDecoder {
+    void decodeContent(StoredObject object, byte[] output, int offset);
+  }
+
   private final Directory root;
-  private final Function<StoredObject, byte[]> decoder;
+  private final ContentDecoder decoder;
   private final Directory metadata;
   private final long generation = WorkspaceState.createGeneration();
   private FilePipeline pipeline;
@@ -49,8 +54,7 @@ public final class StagingSink implements FileSink, AutoCloseable {
     this(root, StoredObject::decode);
   }
 
-  /** {@code decoder} returns an object's verified content, on any thread. */
-  StagingSink(Directory root, Function<StoredObject, byte[]> decoder) {
+  StagingSink(Directory root, ContentDecoder decoder) {
     this.decoder = decoder;
     this.root = root;
     this.metadata = root.ensureDirectory(Layout.METADATA);
@@ -130,14 +134,18 @@ public final class StagingSink implements FileSink, AutoCloseable {
             version.sizeBytes(),
             offset,
             content.getSizeBytes(),
-            () -> decoder.apply(content)),
+            (output, outputOffset) -> decoder.decodeContent(content, output, outputOffset)),
         statusListener);
     offset += content.getSizeBytes();
   }
 
   private boolean isValidTarget(StoredObject content, long fileSizeBytes) {
-    return SymlinkTargets.isValidSize(fileSizeBytes)
-        && SymlinkTargets.isValidTarget(decoder.apply(content));
+    if (!SymlinkTargets.isValidSize(fileSizeBytes)) {
+      return false;
+    }
+    byte[] target = new byte[content.getSizeBytes()];
+    decoder.decodeContent(content, target, 0);
+    return SymlinkTargets.isValidTarget(target);
   }
 
   @Override

@@ -16,10 +16,14 @@ import org.jspecify.annotations.Nullable;
  * thread-safe.
  */
 public interface FilePipeline extends AutoCloseable {
+  /** Writes a piece's bytes, on any thread. */
+  interface Content {
+    void copyTo(byte[] output, int offset);
+  }
+
   /**
    * A whole file, one chunk of a file, or a submodule. The chunks of a file are submitted in order.
    *
-   * @param content may be called on any thread, and not for a submodule
    */
   record Piece(
       RepositoryPath path,
@@ -27,13 +31,19 @@ public interface FilePipeline extends AutoCloseable {
       long fileSizeBytes,
       long offset,
       int sizeBytes,
-      Supplier<byte[]> content) {
+      Content content) {
     public static Piece ofSubmodule(RepositoryPath path) {
-      return new Piece(path, FileMode.SUBMODULE, 0, 0, 0, () -> new byte[0]);
+      return new Piece(path, FileMode.SUBMODULE, 0, 0, 0, (_, _) -> {});
     }
 
     public static Piece ofSymlink(RepositoryPath path, byte[] target) {
-      return new Piece(path, FileMode.SYMLINK, target.length, 0, target.length, () -> target);
+      return new Piece(path, FileMode.SYMLINK, target.length, 0, target.length, (output, offset) -> System.arraycopy(target, 0, output, offset, target.length));
+    }
+
+    public byte[] readContent() {
+      byte[] bytes = new byte[sizeBytes];
+      content.copyTo(bytes, 0);
+      return bytes;
     }
 
     boolean isLast() {

@@ -52,7 +52,7 @@ public final class JobChannel {
   /** Asks for a birth time in each later status. A launcher of 0.6.0 ignores it. */
   private static final int CONFIRM_WITH_BIRTH_TIMES = 1;
 
-  private static final int HEADER_BYTES = 16;
+  static final int HEADER_BYTES = 16;
   private static final int REPLY_HEADER_BYTES = 8;
   private static final int DEFERRED_FAILURE = Integer.MIN_VALUE;
   private static final int MAX_HANDLE = 0xffff;
@@ -92,12 +92,16 @@ public final class JobChannel {
     }
   }
 
-  private record Pending(int weight, Consumer<Reply> listener) {}
+  /** The listener of an operation that was sent. */
+  record Pending(int weight, Consumer<Reply> listener) {
+    /** The reply may have {@code replyBytes}. */
+    static Pending of(Request request, int replyBytes, Consumer<Reply> listener) {
+      return new Pending(1 + (replyBytes + request.name().length()) / WEIGHT_BYTES, listener);
+    }
+  }
 
   private final InputStream input;
   private final OutputStream output;
-  private final ByteBuffer header =
-      ByteBuffer.allocate(HEADER_BYTES).order(ByteOrder.LITTLE_ENDIAN);
   private final Queue<Pending> pending = new ArrayDeque<>();
   private int pendingWeight;
   private boolean isWriting;
@@ -206,7 +210,7 @@ public final class JobChannel {
     List<Reply> replies = new ArrayList<>(requests.length);
     for (Request request : requests) {
       writeRequest(request, FLAG_REPLY);
-      addPending(1, replies::add);
+      addPending(new Pending(1, replies::add));
     }
     awaitReplies();
     closedHandles.forEach(freeHandles::push);
@@ -221,15 +225,26 @@ public final class JobChannel {
   /** {@code listener} must not throw or use this channel. The reply may have {@code replyBytes}. */
   void sendBatched(Request request, int replyBytes, Consumer<Reply> listener) {
     writeRequest(request, FLAG_REPLY | FLAG_BATCH);
-    addPending(1 + (replyBytes + request.name().length()) / WEIGHT_BYTES, listener);
+    addPending(Pending.of(request, replyBytes, listener));
+    limitPending();
+  }
+
+  /** As {@link #sendBatched}, for operations from {@link #encodeBatched} and their data. */
+  void sendEncoded(byte[] bytes, int sizeBytes, List<Pending> listeners) {
+    writeBytes(bytes, 0, sizeBytes);
+    listeners.forEach(this::addPending);
+    limitPending();
+  }
+
+  private void limitPending() {
     if (pendingWeight > MAX_PENDING_WEIGHT) {
       readReplies(MAX_PENDING_WEIGHT / 2);
     }
   }
 
-  private void addPending(int weight, Consumer<Reply> listener) {
-    pending.add(new Pending(weight, listener));
-    pendingWeight += weight;
+  private void addPending(Pending operation) {
+    pending.add(operation);
+    pendingWeight += operation.weight();
   }
 
   /** Waits for every reply, and throws the failure of a deferred operation before them. */
@@ -310,24 +325,43 @@ public final class JobChannel {
   }
 
   private void writeRequest(Request request, int flags, int dataOffset, int dataBytes) {
+    byte[] name = FileNames.encodeName(request.name());
+    byte[] head = new byte[HEADER_BYTES + name.length];
+    encodeHead(request, flags, name, dataBytes, head, 0);
+    writeBytes(head, 0, head.length);
+    writeBytes(request.data(), dataOffset, dataBytes);
+  }
+
+  /** Writes the header and {@code name} at {@code offset}. The caller appends {@code dataBytes}. */
+  static void encodeBatched(Request request, byte[] name, int dataBytes, byte[] bytes, int offset) {
+    encodeHead(request, FLAG_REPLY | FLAG_BATCH, name, dataBytes, bytes, offset);
+  }
+
+  private static void encodeHead(
+      Request request, int flags, byte[] name, int dataBytes, byte[] bytes, int offset) {
+    bytes[offset] = request.operation().getCode();
+    bytes[offset + 1] = (byte) flags;
+    putNumber(request.handle(), Short.BYTES, bytes, offset + 2);
+    putNumber(request.otherHandle(), Short.BYTES, bytes, offset + 4);
+    putNumber(name.length, Short.BYTES, bytes, offset + 6);
+    putNumber(request.value(), Integer.BYTES, bytes, offset + 8);
+    putNumber(dataBytes, Integer.BYTES, bytes, offset + 12);
+    System.arraycopy(name, 0, bytes, offset + HEADER_BYTES, name.length);
+  }
+
+  private static void putNumber(int value, int sizeBytes, byte[] bytes, int offset) {
+    for (int index = 0; index < sizeBytes; index++) {
+      bytes[offset + index] = (byte) (value >> (Byte.SIZE * index));
+    }
+  }
+
+  private void writeBytes(byte[] bytes, int offset, int length) {
     if (connectionFailure != null) {
       throw new UncheckedIOException(connectionFailure.getMessage(), connectionFailure.getCause());
     }
-    byte[] name = FileNames.encodeName(request.name());
-    header
-        .clear()
-        .put(request.operation().getCode())
-        .put((byte) flags)
-        .putShort((short) request.handle())
-        .putShort((short) request.otherHandle())
-        .putShort((short) name.length)
-        .putInt(request.value())
-        .putInt(dataBytes);
     isWriting = true;
     try {
-      output.write(header.array());
-      output.write(name);
-      output.write(request.data(), dataOffset, dataBytes);
+      output.write(bytes, offset, length);
     } catch (IOException e) {
       throw recordFailure(e);
     } finally {

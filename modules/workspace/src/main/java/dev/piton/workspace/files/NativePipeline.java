@@ -57,7 +57,7 @@ final class NativePipeline implements FilePipeline {
             parent.createDirectory(name, 0777);
             return () -> {};
           }
-          byte[] content = piece.content().get();
+          byte[] content = piece.readContent();
           if (piece.mode() == FileMode.SYMLINK) {
             ((NativeDirectory) parent).createSymlink(name, content);
           } else {

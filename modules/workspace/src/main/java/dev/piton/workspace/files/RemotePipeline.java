@@ -29,13 +29,14 @@ final class RemotePipeline implements FilePipeline {
   /** For the files that are too large for one operation. */
   private final DirectoryCursor cursor;
 
-  private final PieceDecoder decoder = new PieceDecoder();
+  private final PieceBlocks blocks;
   private @Nullable OpenFile chunkedFile;
   private @Nullable RuntimeException failure;
   private boolean isClosed;
 
   RemotePipeline(JobChannel channel, RemoteDirectory root) {
     this.channel = channel;
+    this.blocks = new PieceBlocks(channel);
     this.root = root;
     this.rootHandle = RemoteDirectory.getHandle(root);
     this.cursor = new DirectoryCursor(root);
@@ -43,12 +44,11 @@ final class RemotePipeline implements FilePipeline {
 
   @Override
   public void writePiece(Piece piece, Consumer<FileStatus> listener) {
-    decoder.addPiece(piece, content -> sendPiece(piece, content, listener));
-  }
-
-  private void sendPiece(Piece piece, byte[] content, Consumer<FileStatus> listener) {
+    if (failure != null) {
+      awaitOperations();
+    }
     if (!piece.isWhole()) {
-      writeChunk(piece, content, listener);
+      blocks.addChunk(piece, content -> writeChunk(piece, content, listener));
       return;
     }
     JobOperation operation =
@@ -58,14 +58,16 @@ final class RemotePipeline implements FilePipeline {
           case FILE, EXECUTABLE -> JobOperation.WRITE_FILE;
         };
     int value = piece.mode() == FileMode.FILE ? 0 : 0777;
-    submitRequest(
-        new Request(operation, rootHandle, piece.path().toString(), 0, value, content),
+    Request request =
+        new Request(operation, rootHandle, piece.path().toString(), 0, value, JobChannel.NO_DATA);
+    blocks.addOperation(request, piece, createListener(
+        request,
         result -> result == -Errno.EEXIST && operation == JobOperation.CREATE_DIRECTORY,
         reply -> {
           if (operation != JobOperation.CREATE_DIRECTORY) {
             listener.accept(FileStatus.readFrom(reply.wrapBytes()));
           }
-        });
+        }));
   }
 
   private void writeChunk(Piece piece, byte[] content, Consumer<FileStatus> listener) {
@@ -243,12 +245,17 @@ final class RemotePipeline implements FilePipeline {
     if (failure != null) {
       awaitOperations();
     }
-    JobOperation operation = request.operation();
-    String path = request.name();
     channel.sendBatched(
         request,
-        operation == JobOperation.READ_FILE ? request.value() : 0,
-        reply -> {
+        request.operation() == JobOperation.READ_FILE ? request.value() : 0,
+        createListener(request, isTolerated, listener));
+  }
+
+  private Consumer<Reply> createListener(
+      Request request, IntPredicate isTolerated, Consumer<Reply> listener) {
+    JobOperation operation = request.operation();
+    String path = request.name();
+    return reply -> {
           try {
             if (failure == null
                 && !isClosed
@@ -259,12 +266,12 @@ final class RemotePipeline implements FilePipeline {
           } catch (RuntimeException e) {
             failure = e;
           }
-        });
+        };
   }
 
   @Override
   public void flush() {
-    decoder.flush();
+    blocks.flush();
     awaitOperations();
   }
 
@@ -280,7 +287,7 @@ final class RemotePipeline implements FilePipeline {
   @Override
   public void close() {
     isClosed = true;
-    decoder.close();
+    blocks.close();
     closeChunkedFile();
     cursor.close();
   }
