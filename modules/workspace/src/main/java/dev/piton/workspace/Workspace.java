@@ -3,8 +3,6 @@ package dev.piton.workspace;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Change;
-import dev.piton.api.FileEdit;
-import dev.piton.api.LandRequest;
 import dev.piton.api.Repository;
 import dev.piton.api.Revision;
 import dev.piton.model.ChangesetId;
@@ -12,33 +10,25 @@ import dev.piton.model.ErrorCode;
 import dev.piton.model.PathSelection;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
-import dev.piton.workspace.files.Directories;
 import dev.piton.workspace.files.Directory;
-import dev.piton.workspace.files.SystemCallException;
 import dev.piton.workspace.files.SystemCalls;
 import dev.piton.workspace.gitconfig.GitSettings;
 import dev.piton.workspace.scan.GitConversions;
 import dev.piton.workspace.scan.LocalChange;
 import dev.piton.workspace.scan.LocalFiles;
-import dev.piton.workspace.scan.MissingFiles;
-import dev.piton.workspace.scan.MovedMarks;
 import dev.piton.workspace.scan.ScanResult;
 import dev.piton.workspace.scan.StatusBuilder;
 import dev.piton.workspace.scan.WorkspaceScanner;
 import dev.piton.workspace.scan.WorkspaceStatus;
 import dev.piton.workspace.state.Base;
-import dev.piton.workspace.state.BootId;
 import dev.piton.workspace.state.CommitAttempts;
-import dev.piton.workspace.state.ExposedEntry;
 import dev.piton.workspace.state.IndexEntry;
 import dev.piton.workspace.state.IndexReader;
-import dev.piton.workspace.state.LandRecord;
 import dev.piton.workspace.state.Layout;
 import dev.piton.workspace.state.LockedWorkspace;
 import dev.piton.workspace.state.PathMarks;
 import dev.piton.workspace.state.PendingRebase;
 import dev.piton.workspace.state.RootExchange;
-import dev.piton.workspace.state.UnmovedDraft;
 import dev.piton.workspace.state.WorkspaceException;
 import dev.piton.workspace.state.WorkspaceState;
 import dev.piton.workspace.update.Discarder;
@@ -55,7 +45,6 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -65,14 +54,17 @@ import org.jspecify.annotations.Nullable;
 public final class Workspace implements AutoCloseable {
   private final LockedWorkspace locked;
   private final Supplier<Repository> repository;
+  private final WorkspaceMarks marks;
+  private final RebootReview rebootReview;
   private WorkspaceState state;
   private @Nullable WorkspaceStatus lastStatus;
-  private List<RepositoryPath> newlyExposedPaths = List.of();
 
   private Workspace(LockedWorkspace locked, Supplier<Repository> repository) {
     this.locked = locked;
     this.repository = repository;
     this.state = recoverState(locked);
+    this.marks = new WorkspaceMarks(this, locked);
+    this.rebootReview = new RebootReview(this, locked);
   }
 
   /** Returns the innermost workspace root at or above the absolute {@code directory}, or null. */
@@ -120,8 +112,8 @@ public final class Workspace implements AutoCloseable {
         locked.setGitSettings(new GitSettings(root, environment));
         RootExchange.finishInterrupted(locked, requireNonNull(parent));
         Workspace workspace = new Workspace(locked, repository);
-        workspace.verifyAfterReboot();
-        workspace.removeStaleForcedMarks();
+        workspace.rebootReview.verifyAfterReboot();
+        workspace.marks.removeStaleForcedMarks();
         return workspace;
       } catch (RuntimeException | Error e) {
         locked.close();
@@ -139,173 +131,16 @@ public final class Workspace implements AutoCloseable {
     return state;
   }
 
-  /**
-   * Files are not synced, so a power failure can truncate one, lose its name or undo its removal.
-   * No timestamp shows what reached the disk, so every change that predates the first scan needs
-   * review.
-   */
-  private void verifyAfterReboot() {
-    if (state.bootId().equals(BootId.getCurrent())) {
-      if (state.unresolvedPaths().isEmpty()) {
-        markRebootReported();
-      }
-      return;
-    }
-    Set<RepositoryPath> conflictPaths = new HashSet<>(PathMarks.readConflictPaths(locked, state));
-    PathMarks.UNTRACKED_CONFLICTS.removePaths(locked, path -> !conflictPaths.contains(path));
-    Set<RepositoryPath> unresolvedPaths = new TreeSet<>(state.unresolvedPaths());
-    for (LocalChange change : WorkspaceScanner.scanChanges(locked, state, repository).changes()) {
-      unresolvedPaths.add(change.path());
-    }
-    // A lost edit is no change now, but becomes one when the base moves to the landed changeset.
-    streamPendingPaths().forEach(unresolvedPaths::add);
-    if (!unresolvedPaths.isEmpty()) {
-      Directories.replaceFile(locked.getMetadata(), Layout.UNREPORTED_REBOOT, new byte[0]);
-    }
-    writeState(state.withUnresolvedPaths(unresolvedPaths));
-  }
-
-  /** Returns whether no command has listed the unresolved paths since a reboot added to them. */
-  public boolean hasUnreportedReboot() {
-    return locked.getMetadata().findStatus(Layout.UNREPORTED_REBOOT) != null;
-  }
-
-  public void markRebootReported() {
-    try {
-      locked.getMetadata().removeFile(Layout.UNREPORTED_REBOOT);
-    } catch (SystemCallException _) {
-      // In a read-only workspace, a later command lists the paths again.
-    }
-  }
-
-  private List<FileEdit> listPendingEdits() {
-    LandRecord land = state.pendingLand();
-    return land != null && land.request() instanceof LandRequest.OfChange request
-        ? request.change().files()
-        : List.of();
-  }
-
-  /** Returns the paths that were landed or committed since the base last moved. */
-  private Stream<RepositoryPath> streamPendingPaths() {
-    UnmovedDraft draft = UnmovedDraft.findDraft(state);
-    return Stream.concat(
-        listPendingEdits().stream().map(FileEdit::path),
-        draft == null ? Stream.empty() : draft.paths().stream());
-  }
-
-  /**
-   * Follows the success of the pending land. A file that is no longer as it landed stays
-   * unresolved, since a power failure may have damaged it.
-   */
-  public void resolveLandedPaths() {
-    Set<RepositoryPath> unresolvedPaths = new TreeSet<>(state.unresolvedPaths());
-    try (LocalFiles files = openLocalFiles()) {
-      for (FileEdit edit : listPendingEdits()) {
-        if (unresolvedPaths.contains(edit.path())
-            && files.matchesEdit(edit, locked.getExecutableBit())) {
-          unresolvedPaths.remove(edit.path());
-        }
-      }
-    }
-    if (unresolvedPaths.size() < state.unresolvedPaths().size()) {
-      writeState(state.withUnresolvedPaths(unresolvedPaths));
-    }
-  }
-
-  /**
-   * Scans everything, and brings the marks up to date with what the user has moved or removed. No
-   * mark passes to a path that {@code isCommitted}.
-   */
-  private ScanResult refreshMarks(Predicate<RepositoryPath> isCommitted) {
-    ScanResult scan = WorkspaceScanner.scanChanges(locked, state, repository);
-    Set<RepositoryPath> unresolvedPaths = new TreeSet<>(state.unresolvedPaths());
-    List<RepositoryPath> movedPaths =
-        MovedMarks.findTargets(locked, state, repository, scan.changes());
-    try (LocalFiles files = openLocalFiles()) {
-      if (unresolvedPaths.addAll(movedPaths.stream().filter(isCommitted.negate()).toList())) {
-        state = state.withUnresolvedPaths(unresolvedPaths);
-        locked.writeState(state);
-      }
-      PathMarks.UNTRACKED_CONFLICTS.removePaths(locked, path -> !files.hasFile(path));
-      PathMarks.FORCED.removePaths(locked, path -> !files.hasFile(path));
-      ExposedEntry.writeEntries(locked, scan.exposedEntries());
-      Set<RepositoryPath> changedPaths = new HashSet<>();
-      scan.changes().forEach(change -> changedPaths.add(change.path()));
-      removeReviewMarks(path -> !changedPaths.contains(path));
-    } catch (SystemCallException _) {
-      // On a read-only or full file system, the next scan derives the same marks again.
-    }
-    return scan;
-  }
-
-  /**
-   * A later file at the path of a deleted one was not added. The mark of an unresolved path stays
-   * until {@link #refreshMarks} has followed its file.
-   */
-  private void removeStaleForcedMarks() {
-    Set<RepositoryPath> unresolvedPaths = Set.copyOf(state.unresolvedPaths());
-    try (LocalFiles files = openLocalFiles()) {
-      PathMarks.FORCED.removePaths(
-          locked, path -> !unresolvedPaths.contains(path) && !files.hasFile(path));
-    } catch (SystemCallException _) {
-      // On a read-only or full file system, the next command removes them.
-    }
-  }
-
-  /** Precedes a command that can remove the evidence that an unresolved file has moved. */
-  private void followMovedMarks(Predicate<RepositoryPath> isCommitted) {
-    try (LocalFiles files = openLocalFiles()) {
-      if (!state.unresolvedPaths().stream().allMatch(files::hasFile)) {
-        refreshMarks(isCommitted);
-      }
-    }
-    markCopiedConflicts(isCommitted);
-  }
-
-  /** Precedes the end of a conflict, after which a commit no longer looks for markers. */
-  public void markCopiedConflicts(Predicate<RepositoryPath> isCommitted) {
-    if (state.unresolvedPaths().isEmpty() && findPendingRebase() == null) {
-      return;
-    }
-    Set<RepositoryPath> paths = new TreeSet<>(state.unresolvedPaths());
-    List<LocalChange> changes =
-        WorkspaceScanner.scanChanges(locked, state, repository).changes().stream()
-            .filter(change -> !paths.contains(change.path()) && !isCommitted.test(change.path()))
-            .toList();
-    try (LocalFiles files = openLocalFiles()) {
-      if (paths.addAll(MovedMarks.findCopies(files, changes))) {
-        writeState(state.withUnresolvedPaths(paths));
-      }
-    }
-  }
-
-  /**
-   * Follows a command that may have marked every ignored file, or made a marked directory a tracked
-   * one. Its outcome stands in any case.
-   */
-  private void reviewExposedPaths(List<RepositoryPath> earlierPaths) {
-    try {
-      List<RepositoryPath> markedPaths = PathMarks.EXPOSED.readPaths(locked);
-      if (!markedPaths.isEmpty()) {
-        ScanResult scan = refreshMarks(_ -> false);
-        if (!markedPaths.equals(earlierPaths)) {
-          newlyExposedPaths = scan.exposedPaths();
-        }
-      }
-    } catch (PitonException | SystemCallException | WorkspaceException _) {
-      // The next full scan narrows the marks.
-    }
-  }
-
-  /**
-   * Returns {@link ScanResult#exposedPaths} if a command of this instance changed the ignore rules.
-   */
-  public List<RepositoryPath> getNewlyExposedPaths() {
-    return newlyExposedPaths;
-  }
-
   public WorkspaceState getState() {
     return state;
+  }
+
+  public WorkspaceMarks getMarks() {
+    return marks;
+  }
+
+  public RebootReview getRebootReview() {
+    return rebootReview;
   }
 
   public Repository getRepository() {
@@ -327,10 +162,10 @@ public final class Workspace implements AutoCloseable {
 
   /** Returns the status at or below {@code paths}. A rename needs both of its paths there. */
   public WorkspaceStatus getStatusOf(List<RepositoryPath> paths) {
-    ScanResult wholeScan = refreshMarks(_ -> false);
+    ScanResult wholeScan = marks.refreshMarks(_ -> false);
     // A commit of everything settles each possible move.
     if (!paths.contains(RepositoryPath.ROOT)) {
-      recordPossibleMoves(() -> wholeScan);
+      marks.recordPossibleMoves(() -> wholeScan);
     }
     lastStatus =
         StatusBuilder.buildStatus(
@@ -342,7 +177,7 @@ public final class Workspace implements AutoCloseable {
       ScanResult scan, Set<RepositoryPath> movedPaths) {
     Set<RepositoryPath> recordedPaths = Set.copyOf(state.unresolvedPaths());
     Set<RepositoryPath> unresolvedPaths = new TreeSet<>(movedPaths);
-    Stream.concat(scan.changes().stream().map(LocalChange::path), streamPendingPaths())
+    Stream.concat(scan.changes().stream().map(LocalChange::path), state.operation().streamPaths())
         .filter(recordedPaths::contains)
         .forEach(unresolvedPaths::add);
     PendingRebase rebase = findPendingRebase();
@@ -365,74 +200,13 @@ public final class Workspace implements AutoCloseable {
     }
   }
 
-  /** Precedes a new base. An update must not fail for what would stop only a commit. */
-  private void recordPossibleMoves(Supplier<ScanResult> scanner) {
-    try {
-      MissingFiles.recordMoves(locked, state, repository, scanner.get());
-    } catch (PitonException | SystemCallException | WorkspaceException _) {
-      // A commit still applies the evidence that remains.
-    }
-  }
-
   private ScanResult scanAllChanges() {
     return WorkspaceScanner.scanChanges(locked, state, repository);
-  }
-
-  /** Records that the user has been shown why {@code paths} stop a commit. */
-  public void markReported(Set<RepositoryPath> paths) {
-    try {
-      if (!areReported(paths)) {
-        PathMarks.REPORTED.addPaths(locked, paths);
-      }
-    } catch (SystemCallException _) {
-      // In a read-only workspace, a later command names the paths again.
-    }
-  }
-
-  public boolean areReported(Set<RepositoryPath> paths) {
-    return Set.copyOf(PathMarks.REPORTED.readPaths(locked)).containsAll(paths);
-  }
-
-  private void removeReviewMarks(Predicate<RepositoryPath> isRemoved) {
-    PathMarks.REPORTED.removePaths(locked, isRemoved);
-    PathMarks.CONFIRMED.removePaths(locked, isRemoved);
   }
 
   /** Returns the last result of {@link #getStatus}. */
   public @Nullable WorkspaceStatus findLastStatus() {
     return lastStatus;
-  }
-
-  /**
-   * With {@code isForced}, makes the ignored files under {@code paths} local changes. It also
-   * confirms the files at exactly those paths, and the reported ones below them.
-   */
-  public void addPaths(List<RepositoryPath> paths, boolean isForced) {
-    if (!PathMarks.EXPOSED.readPaths(locked).isEmpty()) {
-      refreshMarks(_ -> false);
-    }
-    Set<RepositoryPath> reportedPaths = Set.copyOf(PathMarks.REPORTED.readPaths(locked));
-    WorkspaceScanner.checkAddable(
-        locked,
-        state,
-        repository,
-        paths.stream().filter(path -> !isForced || !reportedPaths.contains(path)).toList(),
-        isForced);
-    if (isForced) {
-      PathMarks.FORCED.addPaths(
-          locked, WorkspaceScanner.listNewFiles(locked, state, repository, paths));
-      PathSelection selection = PathSelection.of(paths);
-      try (LocalFiles files = openLocalFiles()) {
-        PathMarks.CONFIRMED.addPaths(
-            locked,
-            Stream.concat(
-                    paths.stream().filter(files::hasFile),
-                    reportedPaths.stream().filter(selection::contains))
-                .toList());
-        PathMarks.EXPOSED.removePaths(
-            locked, path -> selection.contains(path) && !files.hasFile(path));
-      }
-    }
   }
 
   /** Returns those of {@code paths} at or below which the base has a checked-out file. */
@@ -476,7 +250,7 @@ public final class Workspace implements AutoCloseable {
   public ScanResult discardChanges(List<RepositoryPath> paths, boolean isDryRun) {
     checkNoPendingLand();
     PathSelection selection = PathSelection.of(paths);
-    followMovedMarks(_ -> false);
+    marks.followMovedMarks(_ -> false);
     List<RepositoryPath> forcedPaths =
         PathMarks.readIncludedPaths(locked, state).stream()
             .filter(path -> !selection.contains(path))
@@ -491,17 +265,17 @@ public final class Workspace implements AutoCloseable {
     List<RepositoryPath> exposedPaths = PathMarks.EXPOSED.readPaths(locked);
     if (!scan.changes().isEmpty()) {
       if (!selection.isSelected()) {
-        recordPossibleMoves(this::scanAllChanges);
+        marks.recordPossibleMoves(this::scanAllChanges);
       }
       Discarder.discardChanges(locked, state, repository, selection, scan.changes());
       state = recoverState(locked);
     }
     PathMarks.FORCED.removePaths(locked, selection::contains);
-    removeReviewMarks(selection::contains);
+    marks.removeReviewMarks(selection::contains);
     if (state.unresolvedPaths().stream().anyMatch(selection::contains)) {
       writeState(state.withoutUnresolvedPaths(selection::contains));
     }
-    reviewExposedPaths(exposedPaths);
+    marks.reviewExposedPaths(exposedPaths);
     return scan;
   }
 
@@ -509,7 +283,7 @@ public final class Workspace implements AutoCloseable {
   public UpdateResult update(UpdateRequest request) {
     checkNoPendingLand();
     if (!request.isDryRun()) {
-      recordPossibleMoves(this::scanAllChanges);
+      marks.recordPossibleMoves(this::scanAllChanges);
     }
     return moveBase(request, UnaryOperator.identity());
   }
@@ -551,7 +325,7 @@ public final class Workspace implements AutoCloseable {
 
   /** As {@link #update}, for a commit or a land, which also clears the pending land. */
   public UpdateResult moveBase(UpdateRequest request, UnaryOperator<WorkspaceState> finishState) {
-    followMovedMarks(request.isCommitted());
+    marks.followMovedMarks(request.isCommitted());
     List<RepositoryPath> exposedPaths = PathMarks.EXPOSED.readPaths(locked);
     UpdateResult result =
         Updater.updateWorkspace(locked, state, getRepository(), request, finishState);
@@ -559,8 +333,8 @@ public final class Workspace implements AutoCloseable {
     try (LocalFiles files = openLocalFiles()) {
       PathMarks.FORCED.removePaths(locked, request.isCommitted().or(path -> !files.hasFile(path)));
     }
-    removeReviewMarks(request.isCommitted());
-    reviewExposedPaths(exposedPaths);
+    marks.removeReviewMarks(request.isCommitted());
+    marks.reviewExposedPaths(exposedPaths);
     return result;
   }
 
@@ -572,6 +346,12 @@ public final class Workspace implements AutoCloseable {
   public void writeState(WorkspaceState newState) {
     locked.writeState(newState);
     state = newState;
+  }
+
+  /** As {@link #writeState}, but this command uses {@code newState} even if the write fails. */
+  void applyState(WorkspaceState newState) {
+    state = newState;
+    locked.writeState(newState);
   }
 
   /** See {@link CommitAttempts#recordAttempt}. */

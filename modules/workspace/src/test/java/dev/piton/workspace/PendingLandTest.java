@@ -16,6 +16,7 @@ import dev.piton.testing.InMemoryRepository;
 import dev.piton.workspace.commit.CommitRequest;
 import dev.piton.workspace.commit.Drafts;
 import dev.piton.workspace.commit.LandOutcome;
+import dev.piton.workspace.commit.LandRequests;
 import dev.piton.workspace.commit.WorkspaceLander;
 import dev.piton.workspace.files.Errno;
 import dev.piton.workspace.files.SystemCalls;
@@ -171,10 +172,9 @@ class PendingLandTest extends WorkspaceFixture {
     ChangesetId draft = runCommand(workspace -> Drafts.commitChanges(workspace, createCommit("m")));
     repository.land(
         InMemoryRepository.ADMIN,
-        WorkspaceLander.createDraftRequest(
-            draft, List.of(RepositoryPath.of("b")), List.of(), null));
+        LandRequests.createDraftRequest(draft, List.of(RepositoryPath.of("b")), List.of(), null));
 
-    assertThat(repository.land(InMemoryRepository.ADMIN, WorkspaceLander.createDraftRequest(draft)))
+    assertThat(repository.land(InMemoryRepository.ADMIN, LandRequests.createDraftRequest(draft)))
         .isInstanceOf(LandResult.Conflict.class);
   }
 

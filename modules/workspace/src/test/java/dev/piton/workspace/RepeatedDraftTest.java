@@ -22,9 +22,9 @@ import dev.piton.model.StoredObject;
 import dev.piton.workspace.commit.ClosedRevertException;
 import dev.piton.workspace.commit.CommitRequest;
 import dev.piton.workspace.commit.Drafts;
+import dev.piton.workspace.commit.LandRequests;
 import dev.piton.workspace.commit.Rebases;
 import dev.piton.workspace.commit.RevertDrafts;
-import dev.piton.workspace.commit.WorkspaceLander;
 import dev.piton.workspace.files.Errno;
 import dev.piton.workspace.files.SystemCallException;
 import dev.piton.workspace.files.SystemCalls;
@@ -250,7 +250,7 @@ class RepeatedDraftTest extends WorkspaceFixture {
   @Test
   void rebaseMovesToMainIfAQueueHasLandedEveryDraft() throws IOException {
     writeFile("a", "draft");
-    repository.land(ADMIN, WorkspaceLander.createDraftRequest(commitChanges("m")));
+    repository.land(ADMIN, LandRequests.createDraftRequest(commitChanges("m")));
     writeFile("b", "local");
 
     runCommand(workspace -> {
@@ -278,7 +278,7 @@ class RepeatedDraftTest extends WorkspaceFixture {
             draft,
             new Revision.Id(repository.readMain().changeset()),
             List.of(FileEdit.writeText("a", "wrong")));
-    repository.land(ADMIN, WorkspaceLander.createDraftRequest(resolved));
+    repository.land(ADMIN, LandRequests.createDraftRequest(resolved));
     writeFile("a", "main");
 
     Runnable commit =
@@ -558,7 +558,7 @@ class RepeatedDraftTest extends WorkspaceFixture {
   }
 
   private ChangesetId landDraft(ChangesetId draft) {
-    assertThat(repository.land(ADMIN, WorkspaceLander.createDraftRequest(draft)))
+    assertThat(repository.land(ADMIN, LandRequests.createDraftRequest(draft)))
         .isInstanceOf(LandResult.Landed.class);
     return draft;
   }

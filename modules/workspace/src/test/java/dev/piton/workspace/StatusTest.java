@@ -1,5 +1,6 @@
 package dev.piton.workspace;
 
+import dev.piton.workspace.state.PendingOperation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -193,9 +194,7 @@ class StatusTest extends WorkspaceFixture {
               state.paths(),
               state.generation(),
               new BootId("earlier"),
-              List.of(),
-              null,
-              null));
+              List.of(), PendingOperation.NONE));
       return state;
     });
     assertThatThrownBy(() -> land(createCommit("m"))).hasMessageContaining("--resolved");

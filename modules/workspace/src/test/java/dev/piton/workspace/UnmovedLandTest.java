@@ -229,8 +229,7 @@ class UnmovedLandTest extends WorkspaceFixture {
               state.generation(),
               new BootId("earlier"),
               List.of(),
-              state.pendingLand(),
-              state.landedMessage()));
+              state.operation()));
       return state;
     });
     deleteFile("c");

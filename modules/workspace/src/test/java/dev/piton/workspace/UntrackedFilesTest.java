@@ -147,7 +147,7 @@ class UntrackedFilesTest extends WorkspaceFixture {
 
   private void addPath(String path, boolean isForced) {
     runCommand(workspace -> {
-      workspace.addPaths(List.of(RepositoryPath.of(path)), isForced);
+      workspace.getMarks().addPaths(List.of(RepositoryPath.of(path)), isForced);
       return path;
     });
   }

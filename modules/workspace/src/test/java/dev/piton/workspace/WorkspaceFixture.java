@@ -112,7 +112,7 @@ abstract class WorkspaceFixture {
 
   void forcePath(String path) {
     runCommand(workspace -> {
-      workspace.addPaths(toPaths(path), true);
+      workspace.getMarks().addPaths(toPaths(path), true);
       return path;
     });
   }

@@ -34,7 +34,7 @@ public final class AddCommand implements Subcommand {
         invocation,
         workspace -> {
           Workspaces.checkUnambiguousPaths(invocation, workspace, paths);
-          workspace.addPaths(paths, isForced);
+          workspace.getMarks().addPaths(paths, isForced);
         });
   }
 }

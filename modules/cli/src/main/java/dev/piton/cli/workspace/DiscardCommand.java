@@ -49,7 +49,7 @@ public final class DiscardCommand implements Subcommand {
           } else {
             files.forEach(file -> invocation.getStdout().printLine(StatusCommand.formatFile(file)));
           }
-          Workspaces.warnOfExposedFiles(invocation, workspace.getNewlyExposedPaths());
+          Workspaces.warnOfExposedFiles(invocation, workspace.getMarks().getNewlyExposedPaths());
           Workspaces.warnOfSavedFiles(invocation, workspace);
         });
   }

@@ -23,6 +23,7 @@ import dev.piton.workspace.commit.CommitRequest;
 import dev.piton.workspace.commit.EarlierLands;
 import dev.piton.workspace.commit.KeyedDrafts;
 import dev.piton.workspace.commit.LandOutcome;
+import dev.piton.workspace.commit.LandRequests;
 import dev.piton.workspace.commit.WorkspaceLander;
 import dev.piton.workspace.state.Base;
 import dev.piton.workspace.state.LandRecord;
@@ -114,7 +115,7 @@ public final class LandCommand implements Subcommand {
                     _ -> landChanges(invocation, workspace, request));
                 Workspaces.reportNewFiles(invocation, workspace);
               });
-          Workspaces.warnOfExposedFiles(invocation, workspace.getNewlyExposedPaths());
+          Workspaces.warnOfExposedFiles(invocation, workspace.getMarks().getNewlyExposedPaths());
           Workspaces.warnOfSavedFiles(invocation, workspace);
         });
   }
@@ -191,14 +192,14 @@ public final class LandCommand implements Subcommand {
 
   private void landDraft(Invocation invocation, ChangesetId id) {
     LandRequest request =
-        WorkspaceLander.selectBranch(
-            WorkspaceLander.createDraftRequest(
+        LandRequests.selectBranch(
+            LandRequests.createDraftRequest(
                 id, options.getRequireUnchanged(), requireOpen, options.getMessage()),
             findBranch());
     Repository repository = invocation.getRepository();
     LandResult result =
         repository.land(
-            invocation.getCaller(), WorkspaceLander.replaceKey(request, idempotency.findKey()));
+            invocation.getCaller(), LandRequests.replaceKey(request, idempotency.findKey()));
     LandResult.Landed earlier =
         result instanceof LandResult.Conflict ? EarlierLands.findLand(repository, request) : null;
     try {

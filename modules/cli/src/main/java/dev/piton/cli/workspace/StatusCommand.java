@@ -110,8 +110,8 @@ public final class StatusCommand implements Subcommand {
           } else {
             printText(invocation.getStdout(), report, state.base());
           }
-          workspace.markRebootReported();
-          workspace.markReported(status.uncertainMoves().keySet());
+          workspace.getRebootReview().markRebootReported();
+          workspace.getMarks().markReported(status.uncertainMoves().keySet());
         });
   }
 

@@ -207,7 +207,7 @@ public final class Workspaces {
           .forEach(
               path -> invocation.getStdout().printLine("conflict " + TerminalText.quotePath(path)));
     }
-    warnOfExposedFiles(invocation, workspace.getNewlyExposedPaths());
+    warnOfExposedFiles(invocation, workspace.getMarks().getNewlyExposedPaths());
     warnOfSavedFiles(invocation, workspace);
     if (!result.conflictPaths().isEmpty()) {
       throw new CommandException(
@@ -236,7 +236,7 @@ public final class Workspaces {
    */
   static void reportNewFiles(Invocation invocation, Workspace workspace) {
     WorkspaceStatus status = workspace.findLastStatus();
-    List<RepositoryPath> newlyExposedPaths = workspace.getNewlyExposedPaths();
+    List<RepositoryPath> newlyExposedPaths = workspace.getMarks().getNewlyExposedPaths();
     if (status == null) {
       warnOfExposedFiles(invocation, newlyExposedPaths);
       return;

@@ -14,7 +14,7 @@ import dev.piton.workspace.commit.Drafts;
 import dev.piton.workspace.commit.WorkspaceLander;
 import dev.piton.workspace.files.Errno;
 import dev.piton.workspace.files.SystemCalls;
-import dev.piton.workspace.state.UnmovedDraft;
+import dev.piton.workspace.state.PendingOperation;
 import dev.piton.workspace.state.WorkspaceState;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -56,14 +56,15 @@ final class UnmovedLandFixture {
         Files.writeString(root.resolve("unmoved/" + name), "landed\n");
         try (Workspace workspace = Workspace.open(root, () -> client, FAILING_CALLS)) {
           WorkspaceLander.landChanges(workspace, request);
-          assertThat(workspace.getState().landedMessage()).startsWith("unmoved:");
+          assertThat(workspace.getState().operation().phase())
+              .isInstanceOf(PendingOperation.Unmoved.class);
         }
       }
       Path root = directory.resolve("stacked");
       Files.writeString(root.resolve("unmoved/text"), "committed\n");
       try (Workspace workspace = Workspace.open(root, () -> client, FAILING_CALLS)) {
         Drafts.commitChanges(workspace, request);
-        assertThat(UnmovedDraft.findDraft(workspace.getState())).isNotNull();
+        assertThat(workspace.getState().operation().findDraft()).isNotNull();
       }
       for (String name : NAMES) {
         try (Workspace workspace =
@@ -76,8 +77,7 @@ final class UnmovedLandFixture {
                   state.generation(),
                   StoredWorkspaceFixture.BOOT_ID,
                   state.unresolvedPaths(),
-                  state.pendingLand(),
-                  state.landedMessage()));
+                  state.operation()));
         }
       }
     }

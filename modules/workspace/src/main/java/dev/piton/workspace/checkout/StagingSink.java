@@ -26,7 +26,6 @@ import dev.piton.workspace.state.Layout;
 import dev.piton.workspace.state.WorkspaceState;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**

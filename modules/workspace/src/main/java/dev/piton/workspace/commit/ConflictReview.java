@@ -31,8 +31,8 @@ final class ConflictReview {
   /** Throws CONFLICT unless {@code request} confirms a review, and no file has new markers. */
   static void checkResolved(Workspace workspace, WorkspaceStatus status, CommitRequest request) {
     ContentReview.checkNoMasks(workspace, status, request);
-    if (!status.unresolvedPaths().isEmpty() && workspace.hasUnreportedReboot()) {
-      workspace.markRebootReported();
+    if (!status.unresolvedPaths().isEmpty() && workspace.getRebootReview().hasUnreportedReboot()) {
+      workspace.getRebootReview().markRebootReported();
       throw new PitonException(
           ErrorCode.CONFLICT,
           "the machine has restarted, which may have damaged files; review "
@@ -52,7 +52,7 @@ final class ConflictReview {
     }
     checkNoIgnoredResolution(workspace, status);
     if (request.isPartial()) {
-      workspace.markCopiedConflicts(PathSelection.of(request.paths())::contains);
+      workspace.getMarks().markCopiedConflicts(PathSelection.of(request.paths())::contains);
     }
     List<RepositoryPath> markedPaths = findMarkedPaths(workspace, status);
     if (!markedPaths.isEmpty()) {

@@ -24,7 +24,7 @@ final class ContentReview {
     if (masks.isEmpty()) {
       return;
     }
-    workspace.markReported(masks.keySet());
+    workspace.getMarks().markReported(masks.keySet());
     Set<RepositoryPath> maskPaths = new TreeSet<>();
     masks.values().forEach(mask -> maskPaths.add(mask.path()));
     boolean hasMount = masks.values().stream().anyMatch(mask -> !mask.isSpecial());
@@ -41,10 +41,11 @@ final class ContentReview {
   /** The request's confirmation covers only the moves that a command has reported. */
   static void checkMoves(Workspace workspace, WorkspaceStatus status, CommitRequest request) {
     Map<RepositoryPath, RepositoryPath> moves = status.uncertainMoves();
-    if (moves.isEmpty() || (request.isResolved() && workspace.areReported(moves.keySet()))) {
+    if (moves.isEmpty()
+        || (request.isResolved() && workspace.getMarks().areReported(moves.keySet()))) {
       return;
     }
-    workspace.markReported(moves.keySet());
+    workspace.getMarks().markReported(moves.keySet());
     throw new PitonException(
         ErrorCode.CONFLICT,
         ("the missing files %s may have moved to %s, which would be left out; nothing was committed."
@@ -62,7 +63,7 @@ final class ContentReview {
     if (conversions.isEmpty()) {
       return;
     }
-    workspace.markReported(conversions.keySet());
+    workspace.getMarks().markReported(conversions.keySet());
     throw new WorkspaceException(
         ("Git would convert %s by %s, and Piton stores a file as it is; nothing was committed."
                 + " Convert or remove each file, or commit it unconverted with piton add --force PATH")

@@ -47,14 +47,13 @@ public final class Drafts {
    * {@link UnmovedLand}.
    */
   public static ChangesetId commitChanges(Workspace workspace, CommitRequest request) {
-    UnmovedLand unmoved = WorkspaceLander.finishReportedLand(workspace, request);
+    UnmovedLand unmoved = RecordedLand.finishReportedLand(workspace, request);
     workspace.checkNoPendingRebase();
     if (unmoved != null) {
       Change change = unmoved.buildChange(workspace, request);
       ChangesetId draft =
           listDraft(workspace, request.caller(), request.computeCommandDigest(), change);
-      workspace.writeState(
-          workspace.getState().withLandedMessage(unmoved.extendStack(draft, change).encode()));
+      workspace.writeState(workspace.getState().withPhase(unmoved.extendStack(draft, change)));
       workspace.deleteCommitAttempts(request.computeCommandDigest());
       return draft;
     }

@@ -15,7 +15,7 @@ import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.PitonException;
 import dev.piton.workspace.Workspace;
-import dev.piton.workspace.state.UnmovedDraft;
+import dev.piton.workspace.state.PendingOperation.UnmovedDraft;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -34,7 +34,7 @@ final class LegacyUnmovedDrafts {
    */
   static void adoptDraft(Workspace workspace, CommitRequest request, ChangesetId landed) {
     List<String> keys = workspace.listCommitKeys(landed.toString());
-    if (keys.isEmpty() || UnmovedDraft.findDraft(workspace.getState()) != null) {
+    if (keys.isEmpty() || workspace.getState().operation().findDraft() != null) {
       return;
     }
     Repository repository = workspace.getRepository();
@@ -47,7 +47,7 @@ final class LegacyUnmovedDrafts {
                 readEdits(repository, repository.readChangeset(draft)).stream()
                     .map(FileEdit::path)
                     .toList());
-        workspace.writeState(workspace.getState().withLandedMessage(adopted.encode()));
+        workspace.writeState(workspace.getState().withPhase(adopted));
         workspace.deleteCommitAttempts(landed.toString());
         return;
       }

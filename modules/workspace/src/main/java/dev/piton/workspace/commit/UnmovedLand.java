@@ -20,7 +20,7 @@ import dev.piton.workspace.scan.LocalFiles;
 import dev.piton.workspace.scan.LocalRenames;
 import dev.piton.workspace.scan.WorkspaceStatus;
 import dev.piton.workspace.state.FileVersion;
-import dev.piton.workspace.state.UnmovedDraft;
+import dev.piton.workspace.state.PendingOperation.UnmovedDraft;
 import dev.piton.workspace.state.WorkspaceException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -47,7 +47,7 @@ record UnmovedLand(
   /** Omits a draft that a restore has lost. */
   static UnmovedLand readLand(
       Workspace workspace, LandResult.Landed landed, Set<RepositoryPath> landedPaths) {
-    UnmovedDraft draft = UnmovedDraft.findDraft(workspace.getState());
+    UnmovedDraft draft = workspace.getState().operation().findDraft();
     boolean isListed =
         draft != null
             && !workspace.getRepository().getDrafts().readStatuses(List.of(draft.id())).isEmpty();

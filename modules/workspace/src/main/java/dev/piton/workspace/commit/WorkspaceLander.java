@@ -4,19 +4,11 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.piton.api.Blobs;
 import dev.piton.api.Caller;
-import dev.piton.api.Change;
-import dev.piton.api.FileEdit;
-import dev.piton.api.LandRejections;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.api.Repository;
-import dev.piton.api.Revision;
-import dev.piton.merge.DraftRewriter;
 import dev.piton.model.BranchLink;
 import dev.piton.model.ChangesetId;
-import dev.piton.model.Digest;
-import dev.piton.model.Encoder;
-import dev.piton.model.ErrorCode;
 import dev.piton.model.PathSelection;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
@@ -26,18 +18,13 @@ import dev.piton.workspace.files.SystemCallException;
 import dev.piton.workspace.scan.WorkspaceStatus;
 import dev.piton.workspace.state.Base;
 import dev.piton.workspace.state.LandRecord;
-import dev.piton.workspace.state.UnmovedDraft;
 import dev.piton.workspace.state.WorkspaceException;
-import dev.piton.workspace.state.WorkspaceState;
-import dev.piton.workspace.update.UpdateRequest;
-import dev.piton.workspace.update.UpdateResult;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,17 +35,10 @@ import org.jspecify.annotations.Nullable;
  * files since.
  */
 public final class WorkspaceLander {
-  /** Marks the last command if it has landed, but the workspace could not move to its changeset. */
-  private static final String UNMOVED_PREFIX = "unmoved:";
-
   private final Workspace workspace;
   private final CommitRequest request;
 
-  /** Whether the recorded land has succeeded, and another run could do no more for it. */
-  private boolean isComplete;
-
-  /** The recorded land, if it has succeeded and a local error kept the workspace at its base. */
-  private @Nullable LandRecord unmovedRecord;
+  private final RecordedLand recorded;
 
   /** The user's idempotency key, which alone identifies a rerun. */
   private @Nullable String key;
@@ -66,6 +46,7 @@ public final class WorkspaceLander {
   private WorkspaceLander(Workspace workspace, CommitRequest request) {
     this.workspace = workspace;
     this.request = request;
+    this.recorded = new RecordedLand(workspace, request);
   }
 
   /** Throws only if nothing of {@code request} landed. */
@@ -87,115 +68,17 @@ public final class WorkspaceLander {
     lander.key = idempotencyKey;
     LandOutcome outcome = lander.land(earlierReporter);
     reporter.accept(outcome);
-    try {
-      if (lander.isComplete) {
-        lander.dropRecord();
-      } else if (lander.unmovedRecord != null) {
-        lander.markUnmoved(lander.unmovedRecord);
-      }
-    } catch (SystemCallException | WorkspaceException _) {
-      // The land stands. The next command names the record, and a land drops it.
-    }
+    lander.recorded.finishReport();
     return outcome;
   }
 
-  /**
-   * Precedes a commit, and throws if a land is pending and has not been reported. Returns a
-   * reported one to which the workspace still cannot move, or null.
-   */
-  static @Nullable UnmovedLand finishReportedLand(Workspace workspace, CommitRequest request) {
-    LandRecord record = workspace.getState().pendingLand();
-    LandResult.Landed landed =
-        record != null && isUnmoved(workspace.getState(), record)
-            ? EarlierLands.findLand(workspace.getRepository(), record.request())
-            : null;
-    if (record != null && landed != null) {
-      WorkspaceLander lander = new WorkspaceLander(workspace, request);
-      String warning = lander.moveToLanded(record, landed);
-      workspace.reloadState();
-      if (lander.isComplete || lander.isAtChangeset(landed)) {
-        lander.dropRecord();
-        if (warning != null) {
-          // The request's --resolved cannot cover a conflict that this move has created.
-          throw new WorkspaceException(
-              "nothing was committed, because the update to the earlier land "
-                  + landed.changeset()
-                  + " needs review: "
-                  + warning);
-        }
-      } else if (lander.unmovedRecord != null) {
-        return UnmovedLand.readLand(workspace, landed, collectPaths(record.request()));
-      }
-    }
-    workspace.checkNoPendingLand();
-    return null;
-  }
-
-  /**
-   * Returns the request for {@code draft}. Its key makes any repetition by one subject harmless.
-   */
-  public static LandRequest createDraftRequest(ChangesetId draft) {
-    return createDraftRequest(draft, List.of(), List.of(), null);
-  }
-
-  /** A key names one request, so it covers every other argument. */
-  public static LandRequest createDraftRequest(
-      ChangesetId draft,
-      List<RepositoryPath> requireUnchanged,
-      List<ChangesetId> requireOpen,
-      @Nullable String squashMessage) {
-    Encoder conditions =
-        new Encoder()
-            .writeList(
-                requireUnchanged.stream().sorted().distinct().toList(),
-                (path, output) -> output.writePath(path));
-    requireOpen.stream()
-        .map(ChangesetId::toString)
-        .sorted()
-        .distinct()
-        .forEach(conditions::writeString);
-    if (squashMessage != null) {
-      conditions.writeByte(0).writeString(squashMessage);
-    }
-    boolean hasConditions =
-        !requireUnchanged.isEmpty() || !requireOpen.isEmpty() || squashMessage != null;
-    return new LandRequest.OfDraft(
-        "draft-" + draft + (hasConditions ? "-" + Digest.compute(conditions.toByteArray()) : ""),
-        draft,
-        requireUnchanged,
-        requireOpen,
-        squashMessage);
-  }
-
   private LandRequest createStackRequest(ChangesetId draft) {
-    return createDraftRequest(
+    return LandRequests.createDraftRequest(
         draft, List.of(), List.of(), request.isSquash() ? request.message() : null);
   }
 
   private @Nullable String findBranch() {
     return request.branch() != null ? request.branch() : workspace.getState().base().branch();
-  }
-
-  /**
-   * Returns {@code request} for {@code branch}. Its key then differs from that of a land on main.
-   */
-  public static LandRequest selectBranch(LandRequest request, @Nullable String branch) {
-    return branch == null
-        ? request
-        : replaceKey(request, request.idempotencyKey() + " " + branch).withBranch(branch);
-  }
-
-  /** Returns {@code request} with the user's {@code key}, if there is one. */
-  public static LandRequest replaceKey(LandRequest request, @Nullable String key) {
-    return switch (request) {
-      case LandRequest.OfChange land when key != null ->
-          new LandRequest.OfChange(key, land.change());
-      case LandRequest.OfDraft land when key != null ->
-          new LandRequest.OfDraft(
-              key, land.draft(), land.requireUnchanged(), land.requireOpen(), land.squashMessage());
-      case LandRequest.OnBranch land -> replaceKey(land.request(), key).withBranch(land.branch());
-      default -> request;
-    };
   }
 
   private LandOutcome land(Consumer<LandResult.Landed> earlierReporter) {
@@ -211,7 +94,7 @@ public final class WorkspaceLander {
                 && !request.isPartial()
                 && (request.branch() == null
                     || request.branch().equals(pending.request().findBranch())))) {
-      LandOutcome outcome = sendRecord(pending, true);
+      LandOutcome outcome = recorded.sendRecord(pending, true);
       return outcome.result() instanceof LandResult.Landed
           ? new LandOutcome(outcome.result(), describeLaterEdits(outcome.warning()))
           : outcome;
@@ -226,7 +109,7 @@ public final class WorkspaceLander {
     if (warning != null) {
       return warning + "; any " + notice;
     }
-    if (UnmovedDraft.findDraft(workspace.getState()) != null) {
+    if (workspace.getState().operation().findDraft() != null) {
       return "drafts and " + notice;
     }
     try {
@@ -238,7 +121,7 @@ public final class WorkspaceLander {
 
   /** A record without the digest of its command belongs to a run that selected its files. */
   private boolean selectsAllPaths(LandRecord record) {
-    Set<RepositoryPath> paths = new HashSet<>(collectPaths(record.request()));
+    Set<RepositoryPath> paths = new HashSet<>(LandRequests.collectPaths(record.request()));
     if (record.request().withoutBranch() instanceof LandRequest.OfDraft land
         && request.isPartial()
         && !request.computeCommandDigest().equals(record.command())) {
@@ -273,28 +156,19 @@ public final class WorkspaceLander {
       LandRecord pending, Consumer<LandResult.Landed> reporter) {
     LandOutcome outcome;
     try {
-      outcome = sendRecord(pending, true);
+      outcome = recorded.sendRecord(pending, true);
     } catch (PitonException _) {
       return null;
     }
     if (outcome.result() instanceof LandResult.Landed landed) {
       reporter.accept(landed);
-      if (isComplete) {
-        dropRecord();
-      }
+      recorded.dropIfComplete();
       if (outcome.warning() != null) {
         throw new WorkspaceException(
             "an earlier attempt landed as " + landed.changeset() + ", but " + outcome.warning());
       }
     }
     return outcome.result();
-  }
-
-  private void dropRecord() {
-    WorkspaceState state = workspace.getState().withPendingLand(null);
-    workspace.writeState(
-        UnmovedDraft.findDraft(state) == null ? state : state.withLandedMessage(null));
-    isComplete = false;
   }
 
   /** A restore may have removed the changeset from main, while a cache still holds it. */
@@ -332,7 +206,9 @@ public final class WorkspaceLander {
       }
       boolean repeatsCommand =
           key == null
-              && request.computeCommandDigest().equals(workspace.getState().landedMessage());
+              && request
+                  .computeCommandDigest()
+                  .equals(workspace.getState().operation().findLandedCommand());
       LandOutcome outcome =
           sendNew(
               base.isDraft()
@@ -356,7 +232,9 @@ public final class WorkspaceLander {
       checkRequireUnchanged(base.changeset());
       return sendNew(createStackRequest(base.changeset()), message);
     }
-    if (key == null && !base.isDraft() && isRerunOf(workspace.getState().landedMessage())) {
+    if (key == null
+        && !base.isDraft()
+        && isRerunOf(workspace.getState().operation().findLandedCommand())) {
       return new LandOutcome(confirmLanded(base), null);
     }
     ContentReview.checkNoMasks(workspace, status, request);
@@ -378,7 +256,7 @@ public final class WorkspaceLander {
       LandResult result =
           repository.land(
               request.caller(),
-              replaceKey(createStackRequest(draft), landKey).withBranch(findBranch()));
+              LandRequests.replaceKey(createStackRequest(draft), landKey).withBranch(findBranch()));
       if (result instanceof LandResult.Landed landed) {
         KeyedDrafts.tryMoveToResult(workspace, landed.changeset());
       }
@@ -416,11 +294,11 @@ public final class WorkspaceLander {
       return;
     }
     Repository repository = workspace.getRepository();
-    List<RepositoryPath> recorded =
+    List<RepositoryPath> recordedPaths =
         Text.parsePaths(
             Blobs.readText(
                 repository, repository.readChangeset(draft).description().requireUnchanged()));
-    if (!recorded.containsAll(request.requireUnchanged())) {
+    if (!recordedPaths.containsAll(request.requireUnchanged())) {
       throw new WorkspaceException(
           "draft "
               + draft
@@ -431,145 +309,20 @@ public final class WorkspaceLander {
   private LandOutcome sendNew(LandRequest landRequest, String message) {
     LandRecord record =
         new LandRecord(
-            replaceKey(selectBranch(landRequest, findBranch()), key),
+            LandRequests.replaceKey(LandRequests.selectBranch(landRequest, findBranch()), key),
             message,
             request.computeCommandDigest(),
             request.computeClaimsDigest());
     // The landed paths stay unresolved until they have landed; the other selected ones are
     // unchanged.
     PathSelection selection = PathSelection.of(request.paths());
-    Set<RepositoryPath> landedPaths = collectPaths(landRequest);
+    Set<RepositoryPath> landedPaths = LandRequests.collectPaths(landRequest);
     workspace.writeState(
         workspace
             .getState()
             .withPendingLand(record)
             .withoutUnresolvedPaths(
                 path -> selection.contains(path) && !landedPaths.contains(path)));
-    return sendRecord(record, false);
-  }
-
-  /** Throws only a rejection that settles the land. */
-  private LandOutcome sendRecord(LandRecord record, boolean isRetry) {
-    boolean hasSameClaims = record.claims().equals(request.computeClaimsDigest());
-    if (!hasSameClaims && !record.claims().isEmpty()) {
-      workspace.writeState(workspace.getState().withPendingLand(record.withoutClaims()));
-    }
-    LandResult result;
-    try {
-      result = workspace.getRepository().land(request.caller(), record.request());
-      if (result instanceof LandResult.Conflict
-          && (!hasSameClaims || isUnmoved(workspace.getState(), record))) {
-        result = Objects.requireNonNullElse(findEarlierLand(record), result);
-      }
-    } catch (PitonException e) {
-      // The record names only ids that existed, and a land would have kept them.
-      boolean isFinal =
-          LandRejections.isFinal(e, isRetry || Thread.currentThread().isInterrupted())
-              || e.getCode() == ErrorCode.NOT_FOUND
-              || (e.getCode() == ErrorCode.FORBIDDEN && hasSameClaims);
-      result = hasSameClaims || e.getCode().isTransient() ? null : findEarlierLand(record);
-      if (result == null && isFinal) {
-        dropRecord();
-        throw e;
-      }
-      String advice =
-          e.getCode() == ErrorCode.FORBIDDEN
-              ? "; any token that may land these paths settles it"
-              : "";
-      result = Objects.requireNonNullElse(result, new LandResult.Unknown(e.getMessage() + advice));
-    }
-    if (result instanceof LandResult.Conflict) {
-      dropRecord();
-    }
-    return new LandOutcome(
-        result, result instanceof LandResult.Landed landed ? moveToLanded(record, landed) : null);
-  }
-
-  /** A key belongs to one subject, so another subject's rejection does not cover it. */
-  private @Nullable LandResult findEarlierLand(LandRecord record) {
-    try {
-      return EarlierLands.findLand(workspace.getRepository(), record.request());
-    } catch (PitonException e) {
-      return new LandResult.Unknown(String.valueOf(e.getMessage()));
-    }
-  }
-
-  private static Set<RepositoryPath> collectPaths(LandRequest landRequest) {
-    return landRequest.withoutBranch() instanceof LandRequest.OfChange(String _, Change change)
-        ? change.files().stream().map(FileEdit::path).collect(Collectors.toSet())
-        : Set.of();
-  }
-
-  /** Returns a warning, or null. The land stands whatever happens here. */
-  private @Nullable String moveToLanded(LandRecord record, LandResult.Landed landed) {
-    isComplete = true;
-    if (isAtChangeset(landed)) {
-      return null;
-    }
-    try {
-      LegacyUnmovedDrafts.adoptDraft(workspace, request, landed.changeset());
-      UnmovedLand land = UnmovedLand.readLand(workspace, landed, collectPaths(record.request()));
-      if (landed.isReplayed()
-          && land.draft() == null
-          && record.request().withoutBranch() instanceof LandRequest.OfDraft ofDraft
-          && new DraftRewriter(workspace.getRepository())
-              .isReverted(ofDraft.draft(), record.request().findBranch())) {
-        return "main has reverted the draft, so the workspace stays at it; piton rebase applies it again";
-      }
-      workspace.resolveLandedPaths();
-      LandRecord pending = workspace.getState().pendingLand();
-      String landedMessage = land.draft() == null ? record.command() : land.draft().encode();
-      UpdateResult update =
-          workspace.moveBase(
-              new UpdateRequest(
-                  Revision.ofTip(record.request().findBranch()).pinTo(land.getTarget()),
-                  List.of(),
-                  true,
-                  land.collectCommittedPaths()::contains),
-              state -> state.withPendingLand(pending).withLandedMessage(landedMessage));
-      return update.conflictPaths().isEmpty()
-          ? null
-          : "local edits conflict with "
-              + update.base().describeBranch()
-              + " at "
-              + WorkspaceException.describePaths(update.conflictPaths());
-    } catch (PitonException | SystemCallException | WorkspaceException e) {
-      ErrorCode code = e instanceof PitonException failure ? failure.getCode() : null;
-      isComplete = code == ErrorCode.NOT_FOUND;
-      if (isComplete) {
-        markUnmoved(record);
-      } else if (code == null || code == ErrorCode.TOO_LARGE) {
-        unmovedRecord = record;
-      }
-      return "the workspace was not moved to it ("
-          + e.getMessage()
-          + "); "
-          + (isComplete
-              ? "it stays at its base, and still has the landed edits"
-              : code == ErrorCode.TOO_LARGE
-                  ? "save any later edits with piton commit, then run piton checkout --clean"
-                  : "run piton land again");
-    }
-  }
-
-  private void markUnmoved(LandRecord record) {
-    Base base = workspace.getState().base();
-    workspace.reloadState();
-    if (workspace.getState().base().equals(base) && !isUnmoved(workspace.getState(), record)) {
-      workspace.writeState(
-          workspace.getState().withLandedMessage(UNMOVED_PREFIX + record.command()));
-    }
-  }
-
-  private static boolean isUnmoved(WorkspaceState state, LandRecord record) {
-    return (UNMOVED_PREFIX + record.command()).equals(state.landedMessage())
-        || UnmovedDraft.findDraft(state) != null;
-  }
-
-  /** A stack that was committed on the land counts as its changeset. */
-  private boolean isAtChangeset(LandResult.Landed landed) {
-    ChangesetId base = workspace.getState().base().changeset();
-    UnmovedDraft draft = UnmovedDraft.findDraft(workspace.getState());
-    return base.equals(landed.changeset()) || (draft != null && base.equals(draft.id()));
+    return recorded.sendRecord(record, false);
   }
 }

@@ -6,7 +6,6 @@ import dev.piton.model.RepositoryPath;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +22,6 @@ public interface FilePipeline extends AutoCloseable {
 
   /**
    * A whole file, one chunk of a file, or a submodule. The chunks of a file are submitted in order.
-   *
    */
   record Piece(
       RepositoryPath path,
@@ -37,7 +35,13 @@ public interface FilePipeline extends AutoCloseable {
     }
 
     public static Piece ofSymlink(RepositoryPath path, byte[] target) {
-      return new Piece(path, FileMode.SYMLINK, target.length, 0, target.length, (output, offset) -> System.arraycopy(target, 0, output, offset, target.length));
+      return new Piece(
+          path,
+          FileMode.SYMLINK,
+          target.length,
+          0,
+          target.length,
+          (output, offset) -> System.arraycopy(target, 0, output, offset, target.length));
     }
 
     public byte[] readContent() {

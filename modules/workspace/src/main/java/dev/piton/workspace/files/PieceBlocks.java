@@ -58,7 +58,9 @@ final class PieceBlocks implements AutoCloseable {
     this.channel = channel;
   }
 
-  /** Sends {@code request} in a batch with the content of {@code piece}, at the latest by a flush. */
+  /**
+   * Sends {@code request} in a batch with the content of {@code piece}, at the latest by a flush.
+   */
   void addOperation(JobChannel.Request request, Piece piece, Consumer<JobChannel.Reply> listener) {
     byte[] name = FileNames.encodeName(request.name());
     int sizeBytes = JobChannel.HEADER_BYTES + name.length + piece.sizeBytes();
@@ -69,14 +71,16 @@ final class PieceBlocks implements AutoCloseable {
     }
     if (filling == null) {
       boolean isReused = sizeBytes <= BLOCK_BYTES && !freeBuffers.isEmpty();
-      filling = new Block(isReused ? freeBuffers.pop() : new byte[Math.max(sizeBytes, BLOCK_BYTES)]);
+      filling =
+          new Block(isReused ? freeBuffers.pop() : new byte[Math.max(sizeBytes, BLOCK_BYTES)]);
     }
     Block block = filling;
     JobChannel.encodeBatched(request, name, piece.sizeBytes(), block.bytes, block.sizeBytes);
     block.sizeBytes += sizeBytes;
     block.slots.add(new Slot(piece, block.sizeBytes - piece.sizeBytes()));
     block.listeners.add(JobChannel.Pending.of(request, 0, listener));
-    if (System.nanoTime() - (queue.isEmpty() ? block : queue.getFirst()).startNanos > MAX_DELAY_NANOS) {
+    if (System.nanoTime() - (queue.isEmpty() ? block : queue.getFirst()).startNanos
+        > MAX_DELAY_NANOS) {
       flush();
     }
   }

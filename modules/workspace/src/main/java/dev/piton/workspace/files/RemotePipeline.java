@@ -60,14 +60,17 @@ final class RemotePipeline implements FilePipeline {
     int value = piece.mode() == FileMode.FILE ? 0 : 0777;
     Request request =
         new Request(operation, rootHandle, piece.path().toString(), 0, value, JobChannel.NO_DATA);
-    blocks.addOperation(request, piece, createListener(
+    blocks.addOperation(
         request,
-        result -> result == -Errno.EEXIST && operation == JobOperation.CREATE_DIRECTORY,
-        reply -> {
-          if (operation != JobOperation.CREATE_DIRECTORY) {
-            listener.accept(FileStatus.readFrom(reply.wrapBytes()));
-          }
-        }));
+        piece,
+        createListener(
+            request,
+            result -> result == -Errno.EEXIST && operation == JobOperation.CREATE_DIRECTORY,
+            reply -> {
+              if (operation != JobOperation.CREATE_DIRECTORY) {
+                listener.accept(FileStatus.readFrom(reply.wrapBytes()));
+              }
+            }));
   }
 
   private void writeChunk(Piece piece, byte[] content, Consumer<FileStatus> listener) {
@@ -256,17 +259,17 @@ final class RemotePipeline implements FilePipeline {
     JobOperation operation = request.operation();
     String path = request.name();
     return reply -> {
-          try {
-            if (failure == null
-                && !isClosed
-                && (reply.result() >= 0 || !isTolerated.test(reply.result()))) {
-              root.checkResult(operation.verb, path, reply.result());
-              listener.accept(reply);
-            }
-          } catch (RuntimeException e) {
-            failure = e;
-          }
-        };
+      try {
+        if (failure == null
+            && !isClosed
+            && (reply.result() >= 0 || !isTolerated.test(reply.result()))) {
+          root.checkResult(operation.verb, path, reply.result());
+          listener.accept(reply);
+        }
+      } catch (RuntimeException e) {
+        failure = e;
+      }
+    };
   }
 
   @Override

@@ -15,9 +15,6 @@ import org.jspecify.annotations.Nullable;
  * @param generation identifies the index that lists {@code paths} at {@code base}
  * @param bootId the boot in which the files were written or last verified
  * @param unresolvedPaths local changes that need review before they are committed
- * @param pendingLand a land whose outcome has not been reported yet
- * @param landedMessage the {@link LandRecord#command} of this workspace's last land, if {@code
- *     base} is its result
  */
 public record WorkspaceState(
     Base base,
@@ -25,8 +22,7 @@ public record WorkspaceState(
     long generation,
     BootId bootId,
     List<RepositoryPath> unresolvedPaths,
-    @Nullable LandRecord pendingLand,
-    @Nullable String landedMessage) {
+    PendingOperation operation) {
   private static final int VERSION = 1;
 
   /** Written only with a pending land, since a host also writes this file for older clients. */
@@ -36,33 +32,35 @@ public record WorkspaceState(
   private static final int BRANCH_VERSION = 3;
 
   public static WorkspaceState of(Base base, List<RepositoryPath> paths, long generation) {
-    return new WorkspaceState(base, paths, generation, BootId.getCurrent(), List.of(), null, null);
+    return new WorkspaceState(
+        base, paths, generation, BootId.getCurrent(), List.of(), PendingOperation.NONE);
   }
 
   public static long createGeneration() {
     return ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
   }
 
-  public WorkspaceState withPendingLand(@Nullable LandRecord land) {
-    return new WorkspaceState(
-        base, paths, generation, bootId, unresolvedPaths, land, landedMessage);
+  /** Returns a land that is not settled. */
+  public @Nullable LandRecord pendingLand() {
+    return operation.land();
   }
 
-  public WorkspaceState withLandedMessage(@Nullable String message) {
-    return new WorkspaceState(
-        base, paths, generation, bootId, unresolvedPaths, pendingLand, message);
+  public WorkspaceState withOperation(PendingOperation newOperation) {
+    return new WorkspaceState(base, paths, generation, bootId, unresolvedPaths, newOperation);
+  }
+
+  public WorkspaceState withPendingLand(@Nullable LandRecord land) {
+    return withOperation(new PendingOperation(land, operation.phase()));
+  }
+
+  public WorkspaceState withPhase(PendingOperation.Phase phase) {
+    return withOperation(new PendingOperation(operation.land(), phase));
   }
 
   /** Also records that the files were verified in this boot. */
   public WorkspaceState withUnresolvedPaths(Collection<RepositoryPath> unresolved) {
     return new WorkspaceState(
-        base,
-        paths,
-        generation,
-        BootId.getCurrent(),
-        List.copyOf(unresolved),
-        pendingLand,
-        landedMessage);
+        base, paths, generation, BootId.getCurrent(), List.copyOf(unresolved), operation);
   }
 
   public WorkspaceState withoutUnresolvedPaths(Predicate<RepositoryPath> isResolved) {
@@ -72,24 +70,22 @@ public record WorkspaceState(
   public byte[] encode() {
     Encoder header = new Encoder();
     if (base.equals(new Base(base.changeset(), base.sequence()))) {
-      header.writeByte(pendingLand == null ? VERSION : PENDING_LAND_VERSION);
+      header.writeByte(pendingLand() == null ? VERSION : PENDING_LAND_VERSION);
     } else {
       header
           .writeByte(BRANCH_VERSION)
           .writeBoolean(base.isDraft())
           .writeOptional(base.branch(), (name, output) -> output.writeString(name));
     }
-    byte[] payload =
-        header
-            .writeDigest(base.changeset().digest())
-            .writeOptional(base.sequence(), (sequence, output) -> output.writeVarint(sequence))
-            .writeList(paths, (path, output) -> output.writePath(path))
-            .writeVarint(generation)
-            .writeString(bootId.text())
-            .writeList(unresolvedPaths, (path, output) -> output.writePath(path))
-            .writeOptional(pendingLand, LandRecord::writeTo)
-            .writeOptional(landedMessage, (message, output) -> output.writeString(message))
-            .toByteArray();
+    header
+        .writeDigest(base.changeset().digest())
+        .writeOptional(base.sequence(), (sequence, output) -> output.writeVarint(sequence))
+        .writeList(paths, (path, output) -> output.writePath(path))
+        .writeVarint(generation)
+        .writeString(bootId.text())
+        .writeList(unresolvedPaths, (path, output) -> output.writePath(path));
+    operation.writeTo(header);
+    byte[] payload = header.toByteArray();
     return new Encoder()
         .writeBytes(payload)
         .writeSignedVarint(IndexWriter.computeChecksum(payload))
@@ -118,9 +114,8 @@ public record WorkspaceState(
               decoder.readVarint(),
               new BootId(decoder.readString()),
               decoder.readList(Decoder::readPath),
-              decoder.readOptional(
-                  version == VERSION ? LandRecord::readVersion1 : LandRecord::readFrom),
-              decoder.readOptional(Decoder::readString));
+              PendingOperation.readFrom(
+                  decoder, version == VERSION ? LandRecord::readVersion1 : LandRecord::readFrom));
         });
   }
 

@@ -126,7 +126,7 @@ public final class Discarder {
         }
         sink.writeState(
             WorkspaceState.of(state.base(), state.paths(), sink.getGeneration())
-                .withLandedMessage(state.landedMessage())
+                .withPhase(state.operation().phase())
                 .withUnresolvedPaths(state.unresolvedPaths())
                 .withoutUnresolvedPaths(selection::contains));
       }
