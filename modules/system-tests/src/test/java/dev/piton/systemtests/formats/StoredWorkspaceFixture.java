@@ -1,5 +1,6 @@
 package dev.piton.systemtests.formats;
 
+import dev.piton.workspace.state.PendingOperation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
