@@ -934,6 +934,7 @@ components:
           enum: [open, superseded, landed, abandoned, null]
         change: {type: [string, 'null']}
         landed_as: {$ref: '#/components/schemas/OptionalId'}
+        editors: {type: array, description: The subjects beside the proposer that wrote some of its content., items: {type: string}}
         time: {$ref: '#/components/schemas/Time'}
         message: {type: string}
         git_commit:

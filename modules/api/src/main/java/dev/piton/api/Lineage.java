@@ -5,14 +5,18 @@ import dev.piton.model.ChangesetId;
 import dev.piton.model.Decoder;
 import dev.piton.model.Description;
 import dev.piton.model.Encoder;
+import dev.piton.model.Limits;
 import dev.piton.model.PitonException;
 import dev.piton.model.Text;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +41,7 @@ public record Lineage(
   private static final String SQUASHED_KEY = "squashed";
 
   private static final String PROPOSER_KEY = "proposer";
+  private static final String EDITORS_KEY = "editors";
   private static final String PREDECESSOR_KEY = "predecessor";
   private static final String REWRITE_KEY = "rewrite";
   private static final String REVERTS_KEY = "reverts";
@@ -89,9 +94,19 @@ public record Lineage(
     return new Lineage(kind, predecessor, reverts, hasCollision, newBranch);
   }
 
-  /** Returns the extensions of a draft of a change that {@code proposer} started. */
-  public Map<String, String> toExtensions(String proposer) {
-    Map<String, String> extensions = createExtensions(proposer, reverts, hasCollision);
+  /**
+   * Returns the extensions of a draft of a change that {@code proposer} started, which {@code
+   * subject} creates.
+   */
+  public Map<String, String> toExtensions(
+      String proposer, String subject, Function<ChangesetId, Changeset> reader) {
+    Stream<String> editors =
+        Stream.concat(
+            Stream.ofNullable(predecessor)
+                .map(reader)
+                .flatMap(draft -> listEditors(draft).stream()),
+            kind == Kind.REBASE ? Stream.empty() : Stream.of(subject));
+    Map<String, String> extensions = createExtensions(proposer, editors, reverts, hasCollision);
     if (predecessor != null) {
       extensions.put(PREDECESSOR_KEY, predecessor.toString());
       extensions.put(REWRITE_KEY, kind.getWireName());
@@ -106,6 +121,10 @@ public record Lineage(
     Map<String, String> extensions =
         createExtensions(
             proposer,
+            drafts.stream()
+                .flatMap(draft ->
+                    Stream.concat(
+                        listEditors(draft).stream(), Stream.ofNullable(findProposer(draft)))),
             isSquash ? null : findReverted(drafts.getFirst()),
             hasCollision || drafts.stream().anyMatch(Lineage::hasCollision));
     if (isSquash) {
@@ -115,8 +134,17 @@ public record Lineage(
   }
 
   private static Map<String, String> createExtensions(
-      String proposer, @Nullable ChangesetId reverts, boolean hasCollision) {
+      String proposer,
+      Stream<String> editors,
+      @Nullable ChangesetId reverts,
+      boolean hasCollision) {
     Map<String, String> extensions = new HashMap<>(Map.of(PROPOSER_KEY, proposer));
+    List<String> others =
+        editors.filter(Predicate.not(proposer::equals)).distinct().sorted().toList();
+    if (!others.isEmpty()) {
+      Limits.checkLimit("editors count", others.size(), Limits.MAX_STACK_DRAFT_COUNT);
+      extensions.put(EDITORS_KEY, String.join("\n", others));
+    }
     if (reverts != null) {
       extensions.put(REVERTS_KEY, reverts.toString());
     }
@@ -145,6 +173,14 @@ public record Lineage(
     return kind.getWireName().equals(extensions.get(REWRITE_KEY))
         ? parseId(extensions.get(PREDECESSOR_KEY))
         : null;
+  }
+
+  /**
+   * Returns the subjects beside the proposer that have written content of {@code changeset}: in a
+   * resolution, an amendment, or a lower draft of a squash.
+   */
+  public static List<String> listEditors(Changeset changeset) {
+    return changeset.description().extensions().getOrDefault(EDITORS_KEY, "").lines().toList();
   }
 
   public static boolean hasCollision(Changeset changeset) {

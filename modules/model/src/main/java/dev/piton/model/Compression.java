@@ -29,11 +29,13 @@ final class Compression {
   }
 
   /** Fills {@code sizeBytes} of {@code output}, so a frame cannot expand past its stated size. */
-  static void decompress(byte[] source, int offset, int length, byte[] output, int outputOffset, int sizeBytes) {
+  static void decompress(
+      byte[] source, int offset, int length, byte[] output, int outputOffset, int sizeBytes) {
     ZstdDecompressCtx context =
         Objects.requireNonNullElseGet(DECOMPRESSORS.poll(), ZstdDecompressCtx::new);
     try {
-      int actualBytes = context.decompressByteArray(output, outputOffset, sizeBytes, source, offset, length);
+      int actualBytes =
+          context.decompressByteArray(output, outputOffset, sizeBytes, source, offset, length);
       Decoder.check(actualBytes == sizeBytes, "a zstd frame is shorter than its stated size");
     } catch (ZstdException e) {
       throw new CorruptDataException("invalid zstd frame: " + e.getMessage(), e);

@@ -1,7 +1,6 @@
 package dev.piton.model;
 
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 
 /**
  * An object in the form in which it rests and travels: a codec byte, the uncompressed size in three
@@ -89,8 +88,8 @@ public record StoredObject(ObjectId id, byte[] encoded) {
   }
 
   /**
-   * As {@link #decodeVerified()}, from a range of {@code bytes} to {@code contentOffset}.
-   * Returns whether it was compressed.
+   * As {@link #decodeVerified()}, from a range of {@code bytes} to {@code contentOffset}. Returns
+   * whether it was compressed.
    */
   static boolean decodeInto(byte[] bytes, int offset, int end, byte[] content, int contentOffset) {
     int start = offset + HEADER_BYTES;

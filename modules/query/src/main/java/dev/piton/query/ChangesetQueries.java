@@ -3,6 +3,7 @@ package dev.piton.query;
 import dev.piton.api.Blobs;
 import dev.piton.api.DraftStatus;
 import dev.piton.api.GitObject;
+import dev.piton.api.Lineage;
 import dev.piton.api.Repository;
 import dev.piton.api.RequestContext;
 import dev.piton.api.Revision;
@@ -89,6 +90,7 @@ final class ChangesetQueries {
         description.author(),
         description.subject(),
         proposer,
+        Lineage.listEditors(changeset),
         description.time(),
         message,
         description.gitCommit() == null ? null : description.gitCommit().hex(),

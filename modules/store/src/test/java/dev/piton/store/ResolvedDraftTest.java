@@ -23,6 +23,7 @@ import dev.piton.api.DraftUpdate;
 import dev.piton.api.FileEdit;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
+import dev.piton.api.Lineage;
 import dev.piton.api.Revision;
 import dev.piton.api.Scope;
 import dev.piton.api.query.AuthorRights;
@@ -549,6 +550,19 @@ class ResolvedDraftTest extends ClusterTestBase {
 
     assertThatThrownBy(() -> rebaseDraft(ADMIN, draft, onto, MAIN_FILE))
         .hasMessageContaining("the drop of a draft that is not open");
+  }
+
+  @Test
+  void landNamesTheSubjectThatResolvedItsDraftAndNotOneThatRebasedIt() {
+    ChangesetId draft = createDraft(GENESIS, "f");
+    ChangesetId resolved = rebaseDraft(QUEUE, draft, landOnTip(store, MAIN_FILE), RESOLVED_FILE);
+    ChangesetId rebased =
+        rebaseDraft(
+            new Caller("other", Scope.ADMIN, ""), resolved, landOnTip(store, writeText("g", "1")));
+    landDraft(store, rebased);
+
+    assertThat(Lineage.listEditors(store.readChangeset(store.readMain().changeset())))
+        .containsExactly("queue");
   }
 
   @Test

@@ -524,7 +524,9 @@ public class InMemoryRepository implements Repository, FeedSource {
                 : lineage.toExtensions(
                     lineage.predecessor() == null
                         ? caller.subject()
-                        : readProposer(lineage.predecessor())));
+                        : readProposer(lineage.predecessor()),
+                    caller.subject(),
+                    this::readChangeset));
     return new Changeset(
         change.base(),
         null,

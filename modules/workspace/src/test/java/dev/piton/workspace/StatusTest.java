@@ -1,11 +1,11 @@
 package dev.piton.workspace;
 
-import dev.piton.workspace.state.PendingOperation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.state.BootId;
+import dev.piton.workspace.state.PendingOperation;
 import dev.piton.workspace.state.WorkspaceState;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -194,7 +194,8 @@ class StatusTest extends WorkspaceFixture {
               state.paths(),
               state.generation(),
               new BootId("earlier"),
-              List.of(), PendingOperation.NONE));
+              List.of(),
+              PendingOperation.NONE));
       return state;
     });
     assertThatThrownBy(() -> land(createCommit("m"))).hasMessageContaining("--resolved");

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param subject the authenticated subject that created the changeset
  * @param proposer the authenticated subject that started the change. Null if a release before 0.7.0
  *     did not record it, and no store provided it in time
+ * @param editors the other subjects that have written some of its content
  * @param gitId the id under which Git clients get it; null if no store provided that in time
  * @param draft the draft from which the changeset was landed
  * @param state of a listed draft. Null for any other changeset, and while no store is reachable
@@ -34,6 +35,7 @@ public record ShowPage(
     String author,
     String subject,
     @Nullable String proposer,
+    List<String> editors,
     OffsetDateTime time,
     String message,
     @Nullable String gitCommit,

@@ -1,6 +1,5 @@
 package dev.piton.cache.objects;
 
-import dev.piton.model.Decoder;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.piton.api.WalkStep;
@@ -13,6 +12,7 @@ import dev.piton.cache.log.Run;
 import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
 import dev.piton.model.CorruptDataException;
+import dev.piton.model.Decoder;
 import dev.piton.model.Digest;
 import dev.piton.model.Manifest;
 import dev.piton.model.ManifestId;

@@ -21,6 +21,7 @@ import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -123,7 +124,10 @@ public final class ShowCommand implements Subcommand {
                 "state", page.state() == null ? null : page.state().getWireName())
             + ChangesetText.formatField("change", page.change())
             + ChangesetText.formatField("landed_as", page.landedAs())
-            + ChangesetText.formatField("git", page.gitCommit());
+            + ChangesetText.formatField("git", page.gitCommit())
+            + page.editors().stream()
+                .map(editor -> ChangesetText.formatField("editor", editor))
+                .collect(Collectors.joining());
     ChangesetText.printDetails(output, entry, extraFields);
     output.print(page.fileCount() > 0 ? "\n" : "");
   }

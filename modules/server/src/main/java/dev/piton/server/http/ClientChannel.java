@@ -1,9 +1,9 @@
 package dev.piton.server.http;
 
-import java.net.UnixDomainSocketAddress;
 import dev.piton.api.RequestWaits;
 import java.io.IOException;
 import java.net.StandardSocketOptions;
+import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
@@ -109,7 +109,8 @@ final class ClientChannel {
   boolean takesLargeWrites() {
     return !wasLastWriteSlow
         && (Authenticator.isFromNode(request)
-            || request.getConnectionMetaData().getLocalSocketAddress() instanceof UnixDomainSocketAddress);
+            || request.getConnectionMetaData().getLocalSocketAddress()
+                instanceof UnixDomainSocketAddress);
   }
 
   /** Returns when the last write of the response ended, or else when the request arrived. */

@@ -61,7 +61,8 @@ final class ResponseBody extends OutputStream {
       }
       if (bufferedBytes == 0 && end - index > MAX_BUFFER_BYTES) {
         int count =
-            Math.min(end - index, channel.takesLargeWrites() ? MAX_NODE_WRITE_BYTES : MAX_BUFFER_BYTES);
+            Math.min(
+                end - index, channel.takesLargeWrites() ? MAX_NODE_WRITE_BYTES : MAX_BUFFER_BYTES);
         sendBytes(ByteBuffer.wrap(bytes, index, count), false);
         index += count;
         continue;

@@ -184,7 +184,8 @@ public final class DraftWriter {
       return Map.of();
     }
     if (lineage.predecessor() == null) {
-      return lineage.toExtensions(caller.subject());
+      return lineage.toExtensions(
+          caller.subject(), caller.subject(), storage.getObjects()::readChangeset);
     }
     if (isListed) {
       throw PitonException.invalidRequest("a draft with a predecessor must be staged first");
@@ -196,7 +197,7 @@ public final class DraftWriter {
     // The index lists a rewrite under its proposer too, which a store of release 0.6.0 would not.
     return logClient.getClusterVersion() < ClusterVersion.V7
         ? Map.of()
-        : lineage.toExtensions(proposer);
+        : lineage.toExtensions(proposer, caller.subject(), storage.getObjects()::readChangeset);
   }
 
   /** Returns the listed draft with the key of {@code draft}, or null. Throws if it is abandoned. */

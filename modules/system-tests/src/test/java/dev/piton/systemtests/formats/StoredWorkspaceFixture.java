@@ -1,6 +1,5 @@
 package dev.piton.systemtests.formats;
 
-import dev.piton.workspace.state.PendingOperation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -22,6 +21,7 @@ import dev.piton.workspace.files.SystemCallException;
 import dev.piton.workspace.files.SystemCalls;
 import dev.piton.workspace.state.BootId;
 import dev.piton.workspace.state.LandRecord;
+import dev.piton.workspace.state.PendingOperation;
 import dev.piton.workspace.state.WorkspaceState;
 import dev.piton.workspace.update.UpdateRequest;
 import java.io.IOException;
@@ -73,7 +73,13 @@ final class StoredWorkspaceFixture {
       LandRecord land = new LandRecord(new LandRequest.OfChange("pending", change), "Pending");
       workspace.writeState(
           new WorkspaceState(
-              state.base(), state.paths(), state.generation(), BOOT_ID, List.of(), land, null));
+                  state.base(),
+                  state.paths(),
+                  state.generation(),
+                  BOOT_ID,
+                  List.of(),
+                  PendingOperation.NONE)
+              .withPendingLand(land));
     }
   }
 
