@@ -97,7 +97,7 @@ public record PendingOperation(@Nullable LandRecord land, Phase phase) {
   }
 
   static PendingOperation readFrom(Decoder decoder, Function<Decoder, LandRecord> landReader) {
-    LandRecord land = decoder.readOptional(landReader::apply);
+    LandRecord land = decoder.readOptional(landReader);
     String text = decoder.readOptional(Decoder::readString);
     return new PendingOperation(land, text == null ? new Initial() : parsePhase(text));
   }
