@@ -52,6 +52,7 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 
 - [The layers of a mount, and its node table](mount-layers.md)
 - [Fetching ahead for mounts](mount-prefetch.md)
+- [Mounts on one core, while 50 changesets land a second](mounts-under-churn.md)
 - [The privileged helper](mount-helper.md)
 - [A mount as a workspace](mount-workspace.md)
 
@@ -159,6 +160,7 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 - [Every interface, from one file to the whole repository](interfaces.md)
 - [The first run on separate machines](first-fleet-run.md)
 - [From 30 machines to 1,000](thousand-machines.md)
+- [Where the time goes](where-the-time-goes.md)
 - [The main job in containers, on separate machines](container-fleet.md)
 - [The fleet with and without local reads](fleet-with-local-reads.md)
 - [Faults and operations on real machines](real-machine-faults.md)

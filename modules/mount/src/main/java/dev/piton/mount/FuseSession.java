@@ -80,12 +80,11 @@ final class FuseSession {
   void startReaders() {
     for (int index = 0; index < READER_COUNT; index++) {
       int readerIndex = index;
-      Thread.ofPlatform()
-          .name("fuse-" + index)
-          .daemon()
-          .start(() ->
+      MountThreads.createFactory("fuse-" + index)
+          .newThread(() ->
               ScopedValue.where(RequestContext.CURRENT, new CacheOnlyContext())
-                  .run(() -> readRequests(readerIndex)));
+                  .run(() -> readRequests(readerIndex)))
+          .start();
     }
   }
 

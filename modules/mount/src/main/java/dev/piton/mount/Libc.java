@@ -26,6 +26,7 @@ enum Libc {
   READ,
   RECVMSG,
   SENDMSG,
+  SETPRIORITY,
   SETSOCKOPT,
   SOCKET,
   WRITE;

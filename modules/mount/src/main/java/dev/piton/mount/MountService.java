@@ -8,6 +8,7 @@ import dev.piton.api.ObjectSource;
 import dev.piton.api.Redactions;
 import dev.piton.model.BlobId;
 import dev.piton.model.Changeset;
+import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeValue;
 import java.io.BufferedReader;
@@ -40,7 +41,7 @@ public final class MountService {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(11);
 
   /** Without a spare core, reading ahead only adds the files that the job would have skipped. */
-  private static final boolean READS_AHEAD = Runtime.getRuntime().availableProcessors() > 2;
+  private static final boolean READS_AHEAD = !MountThreads.HAS_FEW_CORES;
 
   private final Path dataDirectory;
   private final Path helperProgram;
@@ -144,6 +145,10 @@ public final class MountService {
             int descriptor = SocketDescriptors.duplicateDescriptor(job);
             try {
               return connection.sendRequest(type, layers, state, descriptor);
+            } catch (IOException e) {
+              // The helper's worker has a timeout, which an overloaded host can exceed.
+              throw PitonException.unavailable(
+                  "the mount helper did not finish: " + e.getMessage(), e);
             } finally {
               var _ = Libc.CLOSE.invoke(descriptor);
             }

@@ -83,7 +83,7 @@ final class Prefetcher {
             10,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(MAX_QUEUED_COUNT),
-            Thread.ofPlatform().name("mount-prefetch").daemon().factory(),
+            MountThreads.createFactory("mount-prefetch"),
             new ThreadPoolExecutor.DiscardPolicy());
     executor.allowCoreThreadTimeOut(true);
     return executor;

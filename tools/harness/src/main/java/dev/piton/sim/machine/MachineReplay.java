@@ -44,7 +44,9 @@ import java.util.stream.IntStream;
  * talks only to the node on its own machine. A machine that is not a host records only counters.
  */
 public final class MachineReplay {
-  private static final int MAX_JOB_COUNT = 500;
+  /** Includes the jobs that await inspection, which on a busy host can be those of minutes. */
+  private static final int MAX_JOB_COUNT = 2000;
+
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration READY_POLL_INTERVAL = Duration.ofMillis(200);
 
