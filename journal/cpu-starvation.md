@@ -31,7 +31,9 @@ waited 5 s for its turn was admitted with nothing left. Garbage collection, Git 
 | `StoreMemoryTest.unreadConflictsAreChargedAndReadOnesAreComplete` | A 503: a conflict of 15 MB is decoded and encoded at four tiers, in 0.4 s when quiet and over 8 s here | Long paths are compared and measured with vectorized operations. The loops over their characters were 27% of the store's CPU and about 18% of a cache's |
 | `LargeContentTest.changeWithTheLargestFileCountLands` | `show` waited 3 s for the optional Git id, and its required reads then had 4 s | It reads the files first |
 | `ReplicationTest` | The leader stepped down during one entry of the largest size, in 2 of 2 runs | The test was wrong: three cases need one leader throughout, with an election timeout of 300 ms. They now use 3 s. The timeout that was once seen at a load of 290 did not recur |
+| `MissedMembershipChangeTest` | Passed here, but its leader stepped down in a whole run at a load of 240 | The same flaw. The tests' election timeout is now 1 s, and their waits scale with it. Those that tolerate any change of leader keep 300 ms |
+| `StoreOutageTest` | A 503 after 11.2 s, where 10 are promised, in that run | The test timed its own client, which also carried 600 other requests. With only its JVM starved, that client saw 9.7 s and plain sockets 7.3 to 7.6. It now uses the sockets, with the same limit |
 | `RaftClusterTest` | 500 lands took over 30 s | `Conditions` waits 90 s, as the system tests do |
 | `RegionFaultsTest` | No violation, but 17% of the jobs got a result where 50% must | None: a trace runs in real time, here on 11 nodes. Unconfined at a load of 67 to 99, 94% did |
 
-These passed unchanged: `RollingUpgradeTest` (597 s), `RegionMigrationTest`, `RequestMemoryTest`, `HostedMemoryTest`, `OverloadTest`, `DeepPathTest`, `WriteRoundTripsTest`, `SlowDiskTest`, and 19 other classes of `consensus`. Each ran once.
+These passed unchanged: `RollingUpgradeTest` (597 s), `RegionMigrationTest`, `RequestMemoryTest`, `HostedMemoryTest`, `OverloadTest`, `DeepPathTest`, `WriteRoundTripsTest`, `SlowDiskTest`, and 18 other classes of `consensus`. Each ran once.

@@ -32,7 +32,12 @@ import java.util.stream.Stream;
 
 /** Replicas in this process, with real disks and TLS, connected through one {@link Link} a pair. */
 public final class RaftTestCluster implements AutoCloseable {
-  static final Duration ELECTION_TIMEOUT = Duration.ofMillis(300);
+  /** Most tests rely on their leader, which a stall of the one process must not depose. */
+  static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(1);
+
+  /** For tests that tolerate any change of leader. */
+  static final Duration SHORT_ELECTION_TIMEOUT = Duration.ofMillis(300);
+
   private static final Duration TIMEOUT = Duration.ofSeconds(40);
 
   final List<RaftTestNode> nodes = new ArrayList<>();

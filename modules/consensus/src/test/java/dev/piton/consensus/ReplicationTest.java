@@ -131,8 +131,9 @@ class ReplicationTest {
   @Test
   void commitsAlthoughRoundTripsExceedTheElectionTimeout() throws Exception {
     try (var cluster = new RaftTestCluster(directory, 3)) {
+      cluster.electionTimeout = RaftTestCluster.SHORT_ELECTION_TIMEOUT;
       cluster.startAll();
-      cluster.setLinkDelay(RaftTestCluster.ELECTION_TIMEOUT.toMillis() * 6 / 10);
+      cluster.setLinkDelay(cluster.electionTimeout.toMillis() * 6 / 10);
 
       RaftTestCluster.waitUntil(
           "five commits under one leader",

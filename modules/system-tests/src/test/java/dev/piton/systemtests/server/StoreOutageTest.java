@@ -8,7 +8,10 @@ import dev.piton.systemtests.harness.Polling;
 import dev.piton.systemtests.harness.Signal;
 import dev.piton.systemtests.harness.TestCluster;
 import dev.piton.systemtests.harness.TestNode;
-import java.net.http.HttpResponse;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.Socket;
+import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -68,18 +71,33 @@ class StoreOutageTest {
     }
   }
 
-  /** Returns the error of a request that must get a 503 within 10 seconds. */
+  /**
+   * Returns the error of a request that must get a 503 within 10 seconds. It has a socket and a
+   * platform thread of its own, so that the time is not that of the flood in this JVM's client.
+   */
   private static CompletableFuture<JsonNode> startRejectedRequest(
       HttpApi api, String method, String target, byte[] body) {
+    URI url = URI.create(api.url());
+    byte[] request =
+        ("%s %s HTTP/1.1\r\nHost: test\r\nAuthorization: Bearer %s\r\nConnection: close\r\n"
+                + "Content-Length: %d\r\n\r\n%s")
+            .formatted(method, target, api.token(), body.length, new String(body, UTF_8))
+            .getBytes(UTF_8);
     return CompletableFuture.supplyAsync(
         () -> {
           long startNanos = System.nanoTime();
-          HttpResponse<byte[]> response = api.sendRequest(method, target, body);
-          assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
-              .isLessThan(Duration.ofSeconds(10));
-          assertThat(response.statusCode()).isEqualTo(503);
-          return JsonMapper.shared().readTree(response.body()).get("error");
+          try (Socket socket = new Socket(url.getHost(), url.getPort())) {
+            socket.setSoTimeout(60_000);
+            socket.getOutputStream().write(request);
+            String response = new String(socket.getInputStream().readAllBytes(), UTF_8);
+            assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+                .isLessThan(Duration.ofSeconds(10));
+            assertThat(response).startsWith("HTTP/1.1 503");
+            return JsonMapper.shared().readTree(response.split("\r\n\r\n", 2)[1]).get("error");
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
         },
-        Thread::startVirtualThread);
+        task -> Thread.ofPlatform().start(task));
   }
 }
