@@ -237,6 +237,15 @@ class TokenExchangeTest {
     CLUSTER.stopNode(CLUSTER.getNodes("store").getFirst(), Signal.TERM);
     try (JoinedHost host = new JoinedHost(CLUSTER, "pod", issuer.issueToken(KUBERNETES_CLAIMS))) {
       host.waitForHealth(200);
+      HttpApi region = CLUSTER.getApi(CLUSTER.getNodes("region").getFirst());
+      Polling.waitUntil(
+          "the region to notice the outage",
+          () ->
+              region
+                  .sendRequest("GET", "/healthz", new byte[0])
+                  .headers()
+                  .firstValue("Piton-Isolated")
+                  .isPresent());
       HttpApi api =
           exchangeForApi(CLUSTER.getFirstHost(), issuer.issueToken(GITHUB_CLAIMS), "read");
       assertThat(host.readStatus(target, api.token())).isEqualTo(200);
