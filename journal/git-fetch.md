@@ -13,6 +13,7 @@ Figures are from a 32-core machine that others shared, at a load average of 60 t
 | Id lists and commits as service calls, cached in memory with one load for each key | Chosen. Trees and blobs are ordinary objects. The price: a restarted cache needs the stores for its first Git fetch |
 
 60 concurrent clones of a hint at a new tip sent 21 requests to the store, and 60 checkouts 5. The clones start over a longer time, so probably fewer share a read of main; the requests were not broken down.
+With a read of the refs in each listing, they were 70 to 81 against 9 to 21. Those reads have since been paced to one in 10 ms, which was not measured.
 
 The first walk asked for id lists level by level, which costs a far region one round trip each. A thread that warms them at each tip was rejected on paper: at 50
 lands a second it is always a round trip behind the tip that a reader has just learned. `PathTrees` instead finds the trees from local objects and asks once,
@@ -52,8 +53,8 @@ The first two were not measured apart. [Performance](../docs/performance.md#git-
 and 0.38 of Git's wall time for the hint, the view and the blobless clone. Its clone of everything took 1.39 of Git's time and 4.0 of its CPU, because each blob was decompressed
 and hashed at its read from disk, and decompressed again for the pack.
 
-That clone still misses its CPU target of 1.0. Git copies 2.1 GB of packed entries, whereas Piton decompresses 3.6 GB, hashes it for the pack's checksum and sends it. A cache of
-deflated entries would close that, at the price of a second copy of the tip. No repository of 3 million files was measured.
+That clone then took 1.30 of Git's CPU; [a later change](#cpu-of-a-clone-of-every-file) reduced it. Git copies 2.1 GB of packed entries, whereas Piton decompresses 3.6 GB, hashes it for the pack's checksum and sends it. A cache of
+deflated entries would close that, at the price of a second copy of the tip.
 
 ## What went wrong
 
@@ -100,3 +101,19 @@ it never got. 4 of 60 random sequences still differed, three of them in v0, whos
 
 The first profile was half G1: right after a clone of the history, 450 MB of parsed trees kept the heap at the threshold of marking, and each fetch took 2.0 s. What remains is 25% zstd,
 21% the pack's SHA-1 and 23% the kernel. Only a second, deflated copy of the tip would remove the first, and nothing removes the second.
+
+On 300,000 files the benchmark then gave 10.1 s against Git's 10.3 s, in one run of three samples. The margin is within the noise.
+
+## Blobless clones of 3 million files
+
+The plain URL sends every tree. Each fetch parsed and formatted them all again, which took 21 to 27 s.
+
+| Option | Verdict |
+|---|---|
+| Formatted trees on the heap | 220 MB of long-lived arrays in a heap of 1 GiB; a smaller set had already made G1 half of a fetch's CPU |
+| A packed run for each subtree | A land invalidates the runs above it, and a pack must omit duplicate trees |
+| A mapped file | Needs its own share of the disk budget, and verification after a crash |
+| A ring outside the heap, with each tree's content and subtrees | Chosen. The walk parses no tree that the ring has |
+
+The request then took 3.0 to 3.6 s at a load average of 200, and 48 s on a cold cache. On 300,000 files the server's CPU fell from 0.30 of Git's to 0.094.
+A depth-1 clone of all 3 million files has a plan of 345 MB, which heaps of 1 GiB refuse.

@@ -34,6 +34,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.LongAdder;
 import org.eclipse.jgit.errors.IncorrectObjectTypeException;
 import org.eclipse.jgit.errors.LargeObjectException;
@@ -49,6 +50,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RefImporter {
   private static final int MAX_BATCH_COMMIT_COUNT = 128;
+  private static final int MAX_CONCURRENT_LOOKUP_COUNT = 16;
 
   private final GitSource git;
   private final Repository repository;
@@ -154,7 +156,10 @@ final class RefImporter {
   private ChangesetId importCommit(ObjectId tip) throws IOException {
     List<ObjectId> commits = new ArrayList<>();
     for (ObjectId id = tip; id != null; id = readFirstParent(id)) {
-      ChangesetId base = findChangeset(id);
+      if (!changesets.containsKey(id)) {
+        loadChangesets(id, Math.clamp(commits.size(), 1, MAX_CONCURRENT_LOOKUP_COUNT));
+      }
+      ChangesetId base = requireNonNull(changesets.get(id)).orElse(null);
       if (base != null) {
         return importCommits(base, commits.reversed(), null);
       }
@@ -211,9 +216,10 @@ final class RefImporter {
     }
     // Every commit that a ref reaches must be in the archive before a Git client lists the ref.
     archiver.archiveCommits(
-        List.of(
-            new GitArchiver.Target(
-                GitId.parse(commits.getLast().name()), GitObject.Commit.OFF_MAIN)),
+        commits.stream()
+            .map(commit ->
+                new GitArchiver.Target(GitId.parse(commit.name()), GitObject.Commit.OFF_MAIN))
+            .toList(),
         false);
     ResumePoint start = ResumePoint.read(repository, Tip.GENESIS);
     try (ObjectUploader uploader = new ObjectUploader(repository, caller);
@@ -298,23 +304,23 @@ final class RefImporter {
     return ids.getLast();
   }
 
-  private @Nullable ChangesetId findChangeset(ObjectId commit) throws IOException {
-    Optional<ChangesetId> changeset = changesets.get(commit);
-    if (changeset == null) {
-      try {
-        changeset =
-            Optional.of(
-                Retries.sendRequest(
-                    () -> repository.resolveGitCommit(new GitCommitId(commit.name()))));
-      } catch (PitonException e) {
-        if (e.getCode() != ErrorCode.NOT_FOUND) {
-          throw e;
-        }
-        changeset = Optional.empty();
+  /** Looks up {@code top} and its first parents concurrently, at most {@code maxCount} commits. */
+  private void loadChangesets(ObjectId top, int maxCount) throws IOException {
+    Map<ObjectId, Future<Optional<ChangesetId>>> lookups = new HashMap<>();
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (ObjectId id = top; id != null && !changesets.containsKey(id); ) {
+        GitCommitId commit = new GitCommitId(id.name());
+        lookups.put(
+            id,
+            executor.submit(() ->
+                Optional.ofNullable(
+                    Changesets.findIfPresent(() -> repository.resolveGitCommit(commit)))));
+        id = lookups.size() < maxCount ? readFirstParent(id) : null;
       }
-      changesets.put(commit, changeset);
     }
-    return changeset.orElse(null);
+    for (Map.Entry<ObjectId, Future<Optional<ChangesetId>>> lookup : lookups.entrySet()) {
+      changesets.put(lookup.getKey(), Futures.awaitResult(lookup.getValue()));
+    }
   }
 
   private @Nullable ObjectId readFirstParent(ObjectId commit) throws IOException {

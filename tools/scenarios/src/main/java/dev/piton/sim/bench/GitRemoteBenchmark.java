@@ -29,6 +29,9 @@ public final class GitRemoteBenchmark {
   private static final int JOB_COUNT = 10;
   private static final int MAX_LARGE_SAMPLE_COUNT = 3;
 
+  /** Above this, the clone of every file is not measured: a heap of 1 GiB may refuse its plan. */
+  private static final int MAX_WHOLE_CLONE_FILE_COUNT = 1_000_000;
+
   /** The arguments are the URL and then the paths. */
   private static final String SPARSE_CLONE =
       """
@@ -127,16 +130,24 @@ public final class GitRemoteBenchmark {
     addComparisons("git_view", view, git);
     addComparisons("git_blobless", plain, git);
 
-    Method whole = new Method("piton", WHOLE_CLONE, plain.url, node);
-    Method gitWhole = new Method("git", WHOLE_CLONE, git.url, git.clock);
-    runSamples(List.of(whole, gitWhole), 1, largeCount);
-    addComparisons("git_depth_1", whole, gitWhole);
+    if (countFiles() <= MAX_WHOLE_CLONE_FILE_COUNT) {
+      Method whole = new Method("piton", WHOLE_CLONE, plain.url, node);
+      Method gitWhole = new Method("git", WHOLE_CLONE, git.url, git.clock);
+      runSamples(List.of(whole, gitWhole), 1, largeCount);
+      addComparisons("git_depth_1", whole, gitWhole);
+    }
 
     Map<String, String> setup = new LinkedHashMap<>();
     setup.put("machine", MachineResources.describeMachine());
     setup.put("git", origin.runGit("version"));
     setup.put("cluster", "a region cache with a heap of 1 GiB on one store; clients without TLS");
     return new BenchmarkReport(setup, comparisons);
+  }
+
+  private long countFiles() throws IOException, InterruptedException {
+    List<String> command =
+        List.of("bash", "-eo", "pipefail", "-c", "git ls-tree -r --name-only main | wc -l");
+    return Long.parseLong(client.runCommand(origin.directory(), command).output().strip());
   }
 
   /** The methods alternate. */
