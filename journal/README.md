@@ -140,6 +140,7 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 - [One merge, with resolutions](one-merge.md)
 - [A search that can stop inside a line](grep-engine.md)
 - [A search index that only rules out](search-index.md)
+- [Git's habits, and the MCP server](agent-interface.md)
 - [The Git mirror, and imports beside lands](git-mirror.md)
 - [One Git id for each changeset](git-ids.md)
 - [Serving Git's fetch](git-fetch.md)

@@ -55,3 +55,45 @@ damage could silently drop a match, and it has no place for the edges.
 - **Forwarding is the public `GET /v1/grep`,** not a service call. Those are hedged, which would double each search of a second and mark its node as suspect. A 0.6.0 region serves that request too.
 - **A cursor inside a file names the file.** It used to mean "the first file after this path", which differs between nodes that skip different files.
 - **U+017F and U+212A** fold to `s` and `k`. A file with either is always a candidate, so the index folds only ASCII.
+
+## Measurements
+
+All on a shared 32-core machine, with the region cache on 4 cores, a warm page cache and no AOT cache. `docs/performance.md` has the current table.
+
+| Flink's tip, load 60 | Piton | Git 2.39 on all cores |
+|---|---|---|
+| Index | 16.7 MB for a tip of 71.8 MB, in 2.0 s | |
+| A rare literal; the same in `(?i)\w*WORD\b` | 38 ms, at most 75; 38, at most 90 | 1,631 ms |
+| `[A-Z][0-9]{6}[a-z]{3}` | 681 ms | 2,072 ms |
+| A file by name | 41 ms | 68 ms |
+| Fetches beside 4 scans, against alone | p50 30.5 against 28.0 ms, at the same rate | |
+
+The last row is one run of 4 s each, and its clients did not saturate the region. So the pause under load is not yet measured.
+
+| 3 million files of about 100 bytes | Result |
+|---|---|
+| Index, load 200 | 255 MB in 43 s. The region's objects take about 700 MB, so 0.36 ×: a small file's fixed 20 bytes and its 2 grams a byte do not compress |
+| 40 new literals; names. Load 100 | p50 71 ms, at most 133; 49, at most 70. In a new JVM 87, at most 681 |
+| The same at 49 merges/s of 3 files | 78, at most 168; 61, at most 117. The indexer takes 0.03 cores |
+| The scan | 9.9 s and 24 s of CPU at load 85. `git grep` took 150 s in one run, mostly in the kernel; `git ls-tree -r` 3.8 s |
+| `**/BUILD`, 1,917 results | 0.8 s, at load 180 |
+
+| Change, each in one run at differing loads | Region CPU before | After |
+|---|---|---|
+| The pass over the edges branches on "no mark here", which is predictable, and copies its integers in bulk. It was 42% of a lookup's samples | 38 ms for a name | 27 ms |
+| A scan asks the index only about files of 4 KiB or more. Lookups were about a quarter of its samples | 33 s | 24 s |
+
+The scan runs four lanes of a file through the DFA in step, to hide the latency of each lookup. Its gain was not measured by itself.
+Blobs are hashed before they rule anything out, since damage that passed the cache's CRC would hide a match.
+
+A host of this release was also run against a 0.6.0 cluster: a plain search is forwarded, and one with a glob or `first_match` runs on the host.
+
+## What stands in the way, and next steps
+
+1. **Not measured:** the generated tip of 300,000 files and 2.2 GB, an index that exceeds the page cache, and fetches on a saturated region. `piton sim bench --sections search` runs the first. With a cold disk a lookup reads one row for each gram, width and segment in turn; those reads could be issued together.
+2. **A name in a small repository** is bound by the command's fixed cost of about 35 ms, which a rare literal also takes. It has not been profiled.
+3. **A rare word of up to 5 letters** leaves 3% to 27% of the files. Posting lists for rare 3-grams would fix that.
+4. **`log -S`** diffs one changeset after another on the host: 52 s for one top-level directory of the 3 million files, with a cold host. The index cannot help as it is, since it drops old blobs.
+5. **The indexer yields only when virtual threads wait for a carrier.** On a 2-core region it was 5% of the samples, and it competes after a land of 5,000 files.
+6. **A workspace keeps the files that a glob matched,** not the glob. `update` should evaluate it again.
+7. **The signature of a redacted blob** stays in the index until a merge drops it. No request can read it.
