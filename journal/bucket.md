@@ -25,3 +25,32 @@ A restore lost every land since the last backup. The goal is at most 2 s, with n
 - `store compact` asked for snapshots in quick succession, and each drops the log before the previous one. They are now 3 s apart.
 
 A test found one more: after a damaged file, the restore deleted its work directory while other downloads were still creating files in it.
+
+## Eviction
+
+| Decision | Reason |
+|---|---|
+| Only packs of blobs leave the disk | No entry's effect reads a blob, so applying never reads the bucket, and eviction needs no entry. The one exception was the Git archive's check that a blob exists, which now takes only the upload record |
+| A peer confirms a file by a call, and first reads a new random value of the caller's | Stores write equal packs. With a directory on each machine, each would otherwise confirm its own upload |
+| A write that names an evicted blob carries it again | A later copy in the background leaves a window in which the tip needs the bucket |
+| Only the newest 256 open drafts keep their whole root | Forgotten drafts on every base would keep every version of every file, loose |
+
+## Results
+
+MinIO behind a proxy that adds a round trip of 30 ms, at a load average of about 85 on 32 cores.
+
+| Measure | Result |
+|---|---|
+| Three stores killed at once under 300 lands/s, every disk deleted; two runs | The restore lacked the last 0.17 s and 0.04 s, and had the acknowledged id at its tip |
+| `/v1/archive` from a store at 8 evicted revisions of Django, 130 to 677 files, in turn | 0.16 to 0.89 s, and 0.16 and 0.27 s for 319 and 266 files. Later ones may have found frames cached. Every file had Git's SHA-1 |
+
+Django is one range, so that is the best case: a checkout reads the blocks of several ranges one after another.
+
+## Next
+
+- Fetch the frames of a walk in parallel, and give cold reads an admission class.
+- Prune checkpoints and merge segments. That needs names that are never reused.
+- Bring evicted packs back when `evict` is turned off, and delete the loose copies that a closed draft no longer needs.
+- Let a witness's repair read the bucket. It now needs a peer with a database if an evicted range's index or trees are damaged.
+- A restore replays its log loose, so it needs space for the checkpoint and about as much again.
+- Not tried: AWS itself, a history five times a store's disk under load, and a power loss below the file system. The crash tests copy a database's files at each step.

@@ -89,3 +89,16 @@ took about 330 CPU seconds over all processes, JIT compilation and blame include
 
 **90 GB.** A hundred times the scale 1 import is 21 minutes. Its 12 million file versions at the large repository's rate take
 14 minutes. The two overlap in part, so the estimate is 20 to 35 minutes. It has not been run.
+
+## Parallel checks and tags
+
+A profile of Django with its 528 tags had three quarters of the main thread's samples in the conversion of the tags' commits, one at a time. Tags and branches now share main's queue of conversions,
+a batch is compared with Git in groups of 32 commits on several threads, and there are up to 16 threads instead of 8.
+
+| One store; single runs, under different loads | Main landed | Git ids derived | With tags |
+|---|---|---|---|
+| Before, at a load average of about 190, with a profiler | 100 s | 230 s | 442 s |
+| After, at about 120 | 50 s | 100 s | 222 s |
+
+The loads differ, so this shows no gain by itself, and 680 commits/s miss the 1,000 required. What stands in the way: each batch still lands and is checked before the next; the store derives Git ids at half the
+rate of the lands, and the archive waits for them; and each tag starts new threads, readers and a cache of uploaded blobs. Overlapping a check with the next land would make a resumed import check two batches.

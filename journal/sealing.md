@@ -27,3 +27,32 @@ and gets the objects by id from any store, whether that has them loose, in other
 | A backup trusts files that it has checked, for a week | The store caches each file's SHA-256 by inode and time, and hashes it again before any transfer. A first backup that failed its check is never trusted |
 
 A mistake that a system test caught: the incremental check read the new files by name after opening the checkpoint, whose own compaction had already deleted some.
+
+Two more changes followed:
+
+- **Drafts and branches.** Once tags were imported, the objects of their commits stayed loose, and Django's database was 838 MB. A range now also takes what changesets off main added: 558 MB.
+- **A stale plan.** Bounds that were planned before a snapshot arrived could be applied to the snapshot's ranges. The sealer now checks that they continue the catalog that it changes.
+
+## Results
+
+Django on one store, single runs at a load average of 80 to 190 on 32 cores. Sizes are exact, and times are rough.
+
+| | Before | After | Target |
+|---|---|---|---|
+| Database, main alone; Git's trees and blobs take 137 MB | 1,120 MB in 0.6.0, which had no Git ids | 316 MB, 2.3 × | 1.5 ×: missed |
+| With tags; Git's pack takes 294 MB | | 558 MB, 1.9 × | |
+| A backup after one land, against the first | 0.9 × | 1.6 s against 15.8 s, 0.10 ×, with a JVM that had no AOT cache | 0.05 ×: missed at this size |
+| `verify`, against `verify --full`, main alone | | 4.0 s against 9.0 s | |
+| Lands and reads while sealing | | Not measured | Within 10% |
+
+## What stands in the way
+
+| Obstacle | Next step |
+|---|---|
+| The column `git` takes 146 MB, twice the packs. It has 20 bytes for each entry of each tree, under random keys. Without it, the two sizes are 1.2 × | Delete the `l` record of a sealed tree unless it has rejected entries, and rebuild it from the `b` and `t` records when a clone asks |
+| Git's original trees and commits, which the archive keeps as uploads, are never sealed | Add the archive's blobs to a range |
+| A routine `verify` still reads the tip and rebuilds every index | Rebuild only after a verified sequence |
+| `store compact` writes the whole last range again for one new changeset: 111 s for Django. Half of the sealer's samples were reads of the old packs, which compress each object again | Read uncompressed content there, or begin a new range when little is new |
+| A miss reads one block of each range's index: 1,800 after five years of the brief's load | Merge the indexes of full ranges |
+| A day's range has few versions of each file in a large repository | Seal a month's ranges again as one. The replacement of the last range is already that operation |
+| A repair stores a damaged range loose before it seals it again, which can take 14 times its space | Seal in the repair |

@@ -32,13 +32,15 @@ final class TruncatingProxy implements AutoCloseable {
   }
 
   private void relayRequest(HttpExchange exchange) throws IOException {
+    byte[] request = exchange.getRequestBody().readAllBytes();
+    // As a store does. The client's timeout for headers does not cover a checkpoint on a busy
+    // machine.
+    exchange.sendResponseHeaders(200, 0);
+    exchange.getResponseBody().flush();
     HttpResponse<byte[]> response =
-        node.sendRequest(
-            exchange.getRequestMethod(),
-            exchange.getRequestURI().toString(),
-            exchange.getRequestBody().readAllBytes());
+        node.sendRequest(exchange.getRequestMethod(), exchange.getRequestURI().toString(), request);
     byte[] body = response.body();
-    exchange.sendResponseHeaders(response.statusCode(), body.length);
+
     exchange.getResponseBody().write(body, 0, body.length / 4 * 3);
     exchange.getResponseBody().flush();
     abortRequest.join();
