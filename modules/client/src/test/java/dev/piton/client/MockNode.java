@@ -1,5 +1,7 @@
 package dev.piton.client;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.piton.client.protocol.Headers;
@@ -20,6 +22,7 @@ final class MockNode implements AutoCloseable {
   }
 
   final AtomicInteger probeCount = new AtomicInteger();
+  final Set<Integer> probingPorts = ConcurrentHashMap.newKeySet();
   volatile boolean isReady;
   volatile boolean isLeader;
   volatile boolean isIsolated;
@@ -35,6 +38,7 @@ final class MockNode implements AutoCloseable {
         "/healthz",
         exchange -> {
           probeCount.incrementAndGet();
+          probingPorts.add(exchange.getRemoteAddress().getPort());
           if (isLeader) {
             exchange.getResponseHeaders().set(Headers.LEADER, "true");
           }
