@@ -61,6 +61,7 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 - [Fetch and the cache's miss path](fetch-and-cache.md)
 - [The storage of a cache](cache-storage.md)
 - [Streamed misses, and warming by difference](streamed-misses.md)
+- [The fetch path](fetch-path.md)
 - [Pushing the feed to regions, against single flight alone](feed-push.md)
 - [Sending a job's changes with the tip](tip-bundle.md)
 - [One read of main, and no hint in a fetch](one-read-of-main.md)

@@ -92,7 +92,7 @@ An entry that points at an intact frame of another object is a miss, since a rea
 **The required 700 from the device is missed in the benchmark.** It is reached only at several thousand fetches a second. The probable cause, not profiled, is that requests then share thread wake-ups, and that the compilers have finished.
 
 In the profile from the page cache, copies in the JVM are 17%, the copy from the page cache 9%, AES-GCM 9%, the rest of the kernel 19%, and index lookups 4%.
-Next: read into the response's buffer, which saves two of the four copies, and write more than 64 KiB for each wait on Jetty.
+[The fetch path](fetch-path.md) continues from here, and has the current rule for compaction.
 
 ## An aged cache
 

@@ -78,10 +78,13 @@ class RoutingTest {
     List<MockNode> nodes = List.of(startNode(GENESIS_TIP), startNode(GENESIS_TIP));
     connectHost("host-0", nodes);
 
-    // A probe that is much faster than the other node's is repeated, so the count has no upper bound.
+    // A probe that is much faster than the other node's is repeated, so the count has no upper
+    // bound.
     waitUntil(() ->
         nodes.stream()
-            .allMatch(node -> node.probeCount.get() > EndpointHealth.MIN_SAMPLE_COUNT && node.probingPorts.size() >= 2));
+            .allMatch(node ->
+                node.probeCount.get() > EndpointHealth.MIN_SAMPLE_COUNT
+                    && node.probingPorts.size() >= 2));
   }
 
   @Test
