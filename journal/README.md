@@ -116,8 +116,10 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 - [What a workspace records](workspace-state.md)
 - [A checkout into an existing workspace](workspace-reuse.md)
 - [Workspaces of 300,000 files](large-workspaces.md)
+- [Reuse with one scan, and the CPU of a checkout on one core](one-scan-reuse.md)
 - [A commit deletes only what the user deleted](missing-files.md)
 - [The index records each file's inode](recorded-inodes.md)
+- [One record for the phases of a land](pending-operation.md)
 - [`--idempotency-key`](idempotency-key.md)
 - [The user's Git configuration](git-settings.md)
 - [Ways around creating a job's files](file-creation.md)

@@ -63,6 +63,8 @@ dropped. Next: fewer passes over the index, which checksums for each block and a
 Git 340. Before, on ext4, it was 3,360 against 402. The in-place protocol makes several round trips for each changed file, which I suspect but have not profiled. In that run `status` took 48 ms
 against Git's 97, `commit` 129 against 199, and `land` 206 against 218; `git commit -a`, which looks for no new file, took 73 to 102.
 
+[A later change](one-scan-reuse.md) replaced the spare's two comparisons, and batched the round trips.
+
 ## A large checkout
 
 The host decompressed on the thread that sends, which was over half of that thread's time. `PieceDecoder` moves that to other threads, and the job uses longer batches on up to 16.

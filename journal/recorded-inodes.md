@@ -50,3 +50,19 @@ directory's last change was the removal of an untracked file. A similar output t
 | A land that races an amendment lands the replaced draft | The land read the draft as open while the amendment was in the log | An amendment and a land of one change exclude each other, and the land is tied to its term. Rebases still take no such lock |
 | After a revert of a squash, a rebase and a plain land bring the lower drafts' content to main | The rebased drafts are open, and only other states were checked | A plain land reads the record of each rewritten draft, and refuses one that landed only below a squash's top |
 | A file that main deleted under a volume returns as new | Only a written file marked the mount, and only tracked files were masked. A checkout without `--clean` also erased the mark | Any change below a mount marks it, and once it is gone, new files there are masked too |
+
+**Another subject's resolution** was credited to the proposer alone. The proposer is by definition the subject that started the change, so it stays. A draft now inherits `editors`, to which each resolution or
+amendment by another subject adds, and a land keeps them. Only `show` has them: a blame would need a new RPC. The store believes a sender's claim that a rewrite is a plain rebase, since only a merge could check it.
+
+## Do the tests of 0.7.0's fixes fail on 0.6.0?
+
+| Bugs | Run | On 0.6.0 | On 0.7.0 |
+|---|---|---|---|
+| W47 to W52, M49, M39, G25, G26 | The script of each report | All 10 fail, each with its symptom | All pass |
+| M48, S20, S23, O17 | The scripts of 0.6.0's `known-bugs/` | All 4 fail, each with its symptom | They cannot start, since they lack `cluster init` |
+| W47, W49, W54 and the masks | `MaskedWorkspaceTest` | 8 of 8 fail | Passes |
+| D11, D28, D49, D50 | `IdempotencyKeyTest`, `AmendAndSquashTest` | 14 of 14 fail, most at an unknown option, which is weak evidence | Pass |
+| O17 | `BackupTest` | Hangs in the watch that should have been refused | |
+| O28, O30, G27 | Not run | | |
+
+The system tests ran with `-Dpiton.checkout` naming a directory whose `target/piton` is the release.

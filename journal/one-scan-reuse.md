@@ -1,0 +1,64 @@
+# Reuse with one scan, and the CPU of a checkout on one core
+
+The workspace has 29,849 files of 373 MB in 5,541 directories, and 100 scattered files differ. The host and the job are pinned to one core of a machine at a load average of 60 to 150, so the figures are CPU ms:
+medians of 4 to 11 runs that alternate with the peer, on tmpfs unless noted. The peer varied by 20% between series.
+
+## Reuse
+
+**Roofline.** One status for each file, and one listing and one look at the access of each directory: about 75,000 system calls and 120 ms.
+
+| After | Atomic: job + host | `--in-place` | `git reset --hard` and `git clean` |
+|---|---|---|---|
+| The start | 477 + 529 | 207 + 276 | 361 to 379 |
+| Batched renames, and no second check of what the plan has seen | | 177 + 212 | 339 |
+| A plan without the unchanged siblings | | 131 + 96 | 333 |
+| A stamp instead of the spare's two comparisons | 211 + 182 | | 338 |
+| Each directory's name decoded once | 183 + 127 | 112 + 73 | 288 to 316 |
+| The same on ext4, two series | 246 to 289 + 132 to 141 | 264 + 100 | 380 to 391 |
+
+The atomic column has no figure for the first two changes by themselves. Round trips fell from about 6,600 to 390, and statuses from 133,000 to 50,000.
+
+- **Round trips.** Each changed file took about 60, since paths are ten deep and each level was opened and listed in turn. The batched steps handle only the plain case, and leave the rest to the old code,
+  which also recovers from a kill. So there is no new protocol, and a launcher of 0.6.0 just gets no batch.
+- **The plan** listed every directory that has a change. A random file tends to be in a large directory, so that was thousands of entries, each written to several lists. A run of unchanged siblings is now one entry (`IndexSummary`).
+- **The spare** shares its inodes with the workspace, so only its names can differ, and those change a directory's time. I had rejected directory times because they do not show a renamed ancestor. They do if
+  *any* later time discards the whole stamp, since the ancestor's own time changes. The stamp also names the index's status, so any other command that rewrites the index ends it. It assumes that the clock does not step back meanwhile.
+- **Incoming files** had no fingerprint after their rename, so the next checkout hashed them and listed their directories. One more rewrite of the index is cheaper.
+
+**Wrong guesses.** The ten passes over the index were only 14% of the host's time; the round trips were 33%, and the plan 28%. I skipped the check for read-only mounts because a status shows a mount, but
+not before Linux 5.8, and a test caught it.
+
+**What stands in the way.** The job's scan is now 120 of 310 ms, and six reads of the index through the socket are a sixth of the host's time. The stamp's rule would also spare the listing and the access of
+the workspace's own directories, about 45 ms, but an untracked working directory survives a checkout without changing its parent's time.
+
+## A new checkout
+
+| One core | Job | Host | `tar x` | Ratio | Floor |
+|---|---|---|---|---|---|
+| 29,849 files, before | 648 to 656 | 1,036 to 1,117 | 715 to 732 | 2.2 to 2.5 | |
+| The same, decoded into blocks | 532 to 675 | 777 to 1,031 | 609 to 733 | 2.15 to 2.3 | 1.55 |
+| The same on ext4, before | 1,134 | 1,115 | 1,320 | 1.7 | 1.25 |
+| 300 files, before | 8.7 to 8.8 | 10.3 to 10.4 | 9.9 to 10.0 | 1.9 | 1.25 |
+| The same, decoded into blocks | 8.5 to 8.8 | 9.5 to 9.9 | 9.7 to 10.1 | 1.85 | |
+| The same on ext4, before | 17.7 | 11.3 | 18.4 | 1.6 | 1.2 |
+
+The floor is the job's time plus zstd and SHA-256, which are 45% of the host's time in the large job and 39% in the small one. **So one core cannot tie with `tar x` of an uncompressed archive.**
+The job makes four calls for a file (`openat`, `write`, `statx`, `close`) and three for a directory, and is already below `tar`.
+
+`PieceBlocks` decodes content into the reused bytes that go to the socket, which saves an allocation and a copy of each file, and writes 128 KiB at a time. I expected 17% of the host's time; **it gained about 5 to 10%, which is near the noise.**
+The rest of the host's time is the socket at 16%, young collections at 11%, reading the disk cache at 7%, and about 18% of flat code from C1. A job still allocates 585 MB: 355 for two copies of the compressed objects in
+the cache's fetch, and 141 for files that exceed a block. A young collection of 16 MiB costs 3 ms whatever survives.
+
+Rejected without a trial: zstd and SHA-256 in the launcher. It would move half of the host's copies, but not the floor, and the static file would need two libraries.
+
+## 3 million files
+
+Files of about 100 bytes on tmpfs, with one edited, on 32 cores at a load average of 160 to 230. Git 2.39 shares the work tree. Wall seconds of three alternating runs:
+
+| Command | Piton | Git |
+|---|---|---|
+| `status` | 3.2 to 5.4; 17 with the daemon's start | 17 to 23 |
+| `land` | 4.5 to 11.6 | `add -A` and `commit`: 31 to 39 |
+| `commit` | 4.6 to 6.2 | `commit -a`: 8.3 to 9.6 |
+
+The checkout took 71 s, and the index has 278 MB. A first attempt failed with a timeout of its upstream, soon after the restore. Reuse was not run at this size.
