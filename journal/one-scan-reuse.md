@@ -51,6 +51,17 @@ the cache's fetch, and 141 for files that exceed a block. A young collection of 
 
 Rejected without a trial: zstd and SHA-256 in the launcher. It would move half of the host's copies, but not the floor, and the static file would need two libraries.
 
+## Several cores
+
+Wall ms without pinning, at a load average of about 60 on 32 cores; one series each. No idle machine was free, and neither reuse nor a whole checkout was run again at 300,000 files.
+
+| | Piton | Peer | Ratio |
+|---|---|---|---|
+| Atomic reuse; `--in-place` | 312; 193 | Git 445; 443 | 0.70; 0.44 |
+| A new checkout on tmpfs; on ext4 | 671; 1,095 | `tar x` 767; 1,422 | 0.88; 0.77 |
+
+The load decides the last row: at a load average of 100, it was 1.85 on tmpfs with the blocks and 1.74 without them.
+
 ## 3 million files
 
 Files of about 100 bytes on tmpfs, with one edited, on 32 cores at a load average of 160 to 230. Git 2.39 shares the work tree. Wall seconds of three alternating runs:

@@ -63,6 +63,7 @@ amendment by another subject adds, and a land keeps them. Only `show` has them: 
 | W47, W49, W54 and the masks | `MaskedWorkspaceTest` | 8 of 8 fail | Passes |
 | D11, D28, D49, D50 | `IdempotencyKeyTest`, `AmendAndSquashTest` | 14 of 14 fail, most at an unknown option, which is weak evidence | Pass |
 | O17 | `BackupTest` | Hangs in the watch that should have been refused | |
-| O28, O30, G27 | Not run | | |
+| O28 | The script of its report | Fails: an open connection and a feed are served | Not run |
+| O30, G27 | Not run | | |
 
 The system tests ran with `-Dpiton.checkout` naming a directory whose `target/piton` is the release.
