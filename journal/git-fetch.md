@@ -83,6 +83,9 @@ That clone took 68 s at a load average of 135, with the same 397,339 objects as 
 27 s of CPU, partly on a plan that it then dropped. A node that can relay therefore charges early: 24 bytes for each file of a first tree, and half of the
 growth that it extrapolates from 256 commits. The gain of that was not measured. A store does not extrapolate, so a wrong estimate refuses nothing there.
 
+A clone of Django's 53,000 commits then failed: the cold upstream sent no byte while it selected commits, and the host's request timed out after 8 s. Git allows
+keep-alives only inside a pack. A relay skips them anywhere, so it now gets them from the start. That clone takes 183 s through three empty caches.
+
 ## `--shallow-since`
 
 The walk stopped at a merge with one excluded parent. Git's boundary is that of all included commits, also of those behind such a merge, which a client with history may reach
@@ -106,7 +109,7 @@ On 300,000 files the benchmark then gave 10.1 s against Git's 10.3 s, in one run
 
 ## Blobless clones of 3 million files
 
-The plain URL sends every tree. Each fetch parsed and formatted them all again, which took 21 to 27 s.
+The plain URL sends every tree. Each fetch parsed and formatted them all again, which took 21 to 27 s. Only the last option was built.
 
 | Option | Verdict |
 |---|---|

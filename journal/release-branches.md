@@ -37,6 +37,9 @@ changesets, and tags and branches share them without any state. One commit can t
 The first would have broken `git fetch --unshallow`, because the negotiation needs the sequence that merged a shallow commit; such a commit carries both. In the second
 case main's changeset takes precedence in the stores. A cache that has served the commit earlier may still resolve `git:COMMIT` to the other, which has the same files.
 
+Django has 528 tags, and 18,071 commits that only they reach. With three requests for each commit, its first two branches took about 30 commits a second on 3 stores.
+With batched and concurrent lookups, all refs took 2 minutes on one store, at a load average of 80 to 110; main took 100 s. The 21 tags beyond the limit of a branch were left out.
+
 ## Negotiation
 
 One common commit of main used to end a negotiation. A client that wants a branch may name its commit of that branch later, so then the server

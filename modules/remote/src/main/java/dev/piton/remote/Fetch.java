@@ -48,13 +48,16 @@ final class Fetch implements Closeable {
   private @Nullable CommitSelection commits;
   private @Nullable PackRelay relay;
   private @Nullable List<String> shallowLines;
-  private Deadline keepAliveTime = Deadline.after(KEEP_ALIVE_INTERVAL);
+  private Deadline keepAliveTime;
 
   Fetch(GitObjects objects, Namespace namespace, FetchRequest request, RemoteResponse response) {
     this.objects = objects;
     this.namespace = namespace;
     this.request = request;
     this.response = response;
+    // A relay times out unless the response begins.
+    this.keepAliveTime =
+        Deadline.after(response.acceptsKeepAlive() ? Duration.ZERO : KEEP_ALIVE_INTERVAL);
     this.wants = computeWithMemory(() -> namespace.resolveWants(request));
     this.wantsBranch =
         !request.getHaves().isEmpty()
@@ -121,12 +124,21 @@ final class Fetch implements Closeable {
   /** Selects the commits, and returns the lines that tell the client its new shallow boundary. */
   List<String> listShallowLines() throws IOException {
     if (shallowLines == null) {
+      if (response.acceptsKeepAlive()) {
+        RequestContext.getCurrent().setHeartbeatSender(this::trySendKeepAlive);
+      }
       ClientState client = readClientState();
       long excludedSequence =
           request.getExcludedRefs().stream().mapToLong(this::resolveExcludedRef).max().orElse(0);
       commits =
           planOrRelay(() ->
-              CommitSelection.select(objects, request, client, wants.commits(), excludedSequence));
+              CommitSelection.select(
+                  objects,
+                  request,
+                  client,
+                  wants.commits(),
+                  excludedSequence,
+                  this::sendKeepAlive));
       shallowLines =
           commits == null
               ? requireNonNull(relay).getShallowLines()
@@ -181,8 +193,7 @@ final class Fetch implements Closeable {
     // Git does not repeat a request that was shed.
     RequestContext.getCurrent().setHeartbeatSender(() -> hasSideBand && trySendKeepAlive());
     try {
-      ObjectSelection selection =
-          relay != null ? null : planOrRelay(() -> selectObjects(hasSideBand));
+      ObjectSelection selection = relay != null ? null : planOrRelay(this::selectObjects);
       response.reserveMemory(
           PackSender.BUFFER_BYTES
               + (selection == null ? PackSender.BUFFER_BYTES : selection.getContentBytes()));
@@ -212,10 +223,9 @@ final class Fetch implements Closeable {
     }
   }
 
-  private ObjectSelection selectObjects(boolean hasSideBand) {
+  private ObjectSelection selectObjects() {
     CommitSelection selectedCommits = requireNonNull(commits);
-    ObjectSelection selection =
-        new ObjectSelection(objects, selectedCommits, hasSideBand ? this::sendKeepAlive : () -> {});
+    ObjectSelection selection = new ObjectSelection(objects, selectedCommits, this::sendKeepAlive);
     // A wanted tree is walked whole, so it precedes any comparison with a base.
     selection.addWantedObjects(wants.otherObjects(), wants.filter());
     if (request.hasOption("include-tag")) {
@@ -238,7 +248,9 @@ final class Fetch implements Closeable {
       }
     }
     commits = null;
-    relay = PackRelay.open(upstream, request, haves.stream().map(CommitNode::getId).toList());
+    relay =
+        PackRelay.open(
+            upstream, request, haves.stream().map(CommitNode::getId).toList(), this::sendKeepAlive);
     return null;
   }
 
@@ -250,7 +262,7 @@ final class Fetch implements Closeable {
   }
 
   private void sendKeepAlive() {
-    if (keepAliveTime.isExpired()) {
+    if (keepAliveTime.isExpired() && response.acceptsKeepAlive()) {
       keepAliveTime = Deadline.after(KEEP_ALIVE_INTERVAL);
       try {
         response.getWriter().sendKeepAlive();

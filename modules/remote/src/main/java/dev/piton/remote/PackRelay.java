@@ -38,8 +38,9 @@ public final class PackRelay implements Closeable {
     this.reader = new PacketReader(input);
   }
 
-  /** Returns once the upstream has selected the commits. */
-  static PackRelay open(Upstream upstream, FetchRequest request, List<GitId> haves)
+  /** Returns once the upstream has selected the commits. Each packet calls {@code listener}. */
+  static PackRelay open(
+      Upstream upstream, FetchRequest request, List<GitId> haves, Runnable listener)
       throws IOException {
     ByteArrayOutputStream body = new ByteArrayOutputStream();
     request.writeFinalRequest(haves, new PacketWriter(body));
@@ -49,7 +50,7 @@ public final class PackRelay implements Closeable {
     PackRelay relay =
         new PackRelay(new BufferedInputStream(upstream.openResponse(body.toByteArray())));
     try {
-      relay.readShallowLines();
+      relay.readShallowLines(listener);
       return relay;
     } catch (RuntimeException e) {
       relay.close();
@@ -76,9 +77,10 @@ public final class PackRelay implements Closeable {
     }
   }
 
-  private void readShallowLines() {
+  private void readShallowLines(Runnable listener) {
     while (true) {
       byte[] packet = readPacket();
+      listener.run();
       String line = packet == null ? "" : new String(packet, UTF_8).strip();
       if (line.equals("packfile")) {
         return;

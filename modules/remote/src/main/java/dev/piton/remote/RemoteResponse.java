@@ -24,6 +24,7 @@ public final class RemoteResponse {
   private final LongConsumer memoryReservation;
   private Consumer<GitId> commitListener = _ -> {};
   private Section section = Section.LINES;
+  private boolean isRelayed;
   private @Nullable GitId sentCommit;
   private PackRelay.@Nullable Upstream upstream;
 
@@ -50,6 +51,17 @@ public final class RemoteResponse {
   /** Lets {@code relayTarget} serve a fetch that is too large for this node. */
   public void setUpstream(PackRelay.@Nullable Upstream relayTarget) {
     upstream = relayTarget;
+  }
+
+  /**
+   * Marks the client as a {@link PackRelay}, which unlike Git skips keep-alives before the pack.
+   */
+  public void markRelayed() {
+    isRelayed = true;
+  }
+
+  boolean acceptsKeepAlive() {
+    return isRelayed || section == Section.SIDE_BAND;
   }
 
   PackRelay.@Nullable Upstream findUpstream() {

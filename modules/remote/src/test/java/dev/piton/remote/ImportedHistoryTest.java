@@ -82,6 +82,7 @@ class ImportedHistoryTest extends RemoteFixture {
     }
     runGit("-C actual fsck --strict");
     assertThat(relayCount.get() > 0).isEqualTo(seed % 2 == 0);
+    assertThat(earlyKeepAliveCount.get() > 0).isEqualTo(seed % 2 == 0);
   }
 
   static Stream<Arguments> listSeeds() {

@@ -62,6 +62,9 @@ abstract class RemoteFixture {
 
   final AtomicInteger relayCount = new AtomicInteger();
 
+  /** The relayed responses with a keep-alive from the selection of commits. */
+  final AtomicInteger earlyKeepAliveCount = new AtomicInteger();
+
   int protocolVersion = 2;
   private HttpServer server;
 
@@ -204,15 +207,16 @@ abstract class RemoteFixture {
     response.setUpstream(request -> {
       relayCount.incrementAndGet();
       ByteArrayOutputStream output = new ByteArrayOutputStream();
+      RemoteResponse relayed = new RemoteResponse(output, true, _ -> {});
+      relayed.markRelayed();
       try {
-        serveInContext(
-            unlimited,
-            url,
-            "version=2",
-            new ByteArrayInputStream(request),
-            new RemoteResponse(output, true, _ -> {}));
+        serveInContext(unlimited, url, "version=2", new ByteArrayInputStream(request), relayed);
       } catch (IOException e) {
         throw new UncheckedIOException(e);
+      }
+      String text = output.toString(ISO_8859_1);
+      if (text.lastIndexOf("0005\1", text.indexOf("packfile")) >= 0) {
+        earlyKeepAliveCount.incrementAndGet();
       }
       return new ByteArrayInputStream(output.toByteArray());
     });

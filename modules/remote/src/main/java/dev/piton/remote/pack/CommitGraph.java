@@ -24,12 +24,14 @@ final class CommitGraph {
 
   private final GitObjects objects;
   private final ClientState client;
+  private final Runnable progressListener;
   private final Map<GitId, CommitNode> nodes = new HashMap<>();
   private int pageSize = FIRST_PAGE_SIZE;
   private long heapBytes;
   private int branchStepCount;
 
-  CommitGraph(GitObjects objects, ClientState client) {
+  CommitGraph(GitObjects objects, ClientState client, Runnable progressListener) {
+    this.progressListener = progressListener;
     this.objects = objects;
     this.client = client;
   }
@@ -145,6 +147,7 @@ final class CommitGraph {
   }
 
   private void recordProgress() {
+    progressListener.run();
     RequestContext context = RequestContext.getCurrent();
     context.restartDeadline();
     context.checkDeadline();

@@ -28,9 +28,9 @@ public final class CommitSelection {
   private final Set<GitId> newShallows = new LinkedHashSet<>();
   private final List<GitId> unshallows = new ArrayList<>();
 
-  private CommitSelection(GitObjects objects, ClientState client, List<CommitNode> wants) {
+  private CommitSelection(CommitGraph graph, ClientState client, List<CommitNode> wants) {
     this.client = client;
-    this.graph = new CommitGraph(objects, client);
+    this.graph = graph;
     this.wants = new LinkedHashSet<>(wants);
   }
 
@@ -40,8 +40,10 @@ public final class CommitSelection {
       FetchRequest request,
       ClientState client,
       List<CommitNode> wants,
-      long excludedSequence) {
-    CommitSelection selection = new CommitSelection(objects, client, wants);
+      long excludedSequence,
+      Runnable progressListener) {
+    CommitSelection selection =
+        new CommitSelection(new CommitGraph(objects, client, progressListener), client, wants);
     int depth = request.getDepth();
     Long since = request.findSinceSeconds();
     if (!request.isDeepening()) {

@@ -98,10 +98,11 @@ public final class GitEndpoints {
       response.setUpstream(
           request -> upstream.openBinaryStream(exchange.getCaller(), target, request));
     }
-    String protocol =
-        exchange.getQuery().getFlag(RELAY_PARAMETER)
-            ? "version=2"
-            : exchange.findHeader(PROTOCOL_HEADER);
+    String protocol = exchange.findHeader(PROTOCOL_HEADER);
+    if (exchange.getQuery().getFlag(RELAY_PARAMETER)) {
+      protocol = "version=2";
+      response.markRelayed();
+    }
     try (InputStream body = openBody(exchange)) {
       remote.serveUploadPack(url, protocol, body, response);
       GitId commit = response.findSentCommit();
