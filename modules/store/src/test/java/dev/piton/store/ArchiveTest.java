@@ -21,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(300)
 class ArchiveTest {
@@ -128,6 +131,32 @@ class ArchiveTest {
     assertThatThrownBy(() -> restore(null))
         .hasMessageContaining("other bytes")
         .hasMessageEndingWith("--to-sequence 3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void emptiedBucketGetsANewCheckpoint(boolean changesLeader) throws IOException {
+    landFiles(3);
+    waitUntilArchived();
+    Path root = directory.resolve("bucket");
+    Path emptyRoot = Files.createDirectory(directory.resolve("empty"));
+    Files.move(root, directory.resolve("lost"));
+    Files.move(emptyRoot, root);
+    landFiles(2);
+    waitUntilArchived();
+    if (changesLeader) {
+      cluster.changeLeader(1, 0);
+    }
+
+    waitUntil(() -> findRestoredTip().equals(Optional.of(cluster.getLeader().readMain())));
+  }
+
+  private Optional<Tip> findRestoredTip() {
+    try {
+      return Optional.of(restore(null));
+    } catch (IOException _) {
+      return Optional.empty();
+    }
   }
 
   @Test

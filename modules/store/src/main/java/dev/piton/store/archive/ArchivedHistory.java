@@ -72,6 +72,10 @@ record ArchivedHistory(Bucket bucket, String name) {
     bucket.writeBytes(NAMES_DIRECTORY + "/" + name, new byte[] {VERSION});
   }
 
+  boolean hasName() throws IOException {
+    return bucket.findSize(NAMES_DIRECTORY + "/" + name).isPresent();
+  }
+
   void writeSegment(Segment segment, List<CommittedEntry> entries) throws IOException {
     writeValue(
         formatKey(segment),

@@ -34,6 +34,9 @@ public final class Archiver implements AutoCloseable {
   /** With the time of two requests, it bounds what a disaster loses. */
   private static final Duration UPLOAD_INTERVAL = Duration.ofMillis(400);
 
+  /** Bounds the time for which an emptied bucket counts as a current backup. */
+  private static final Duration NAME_CHECK_INTERVAL = Duration.ofSeconds(5);
+
   private static final Duration PROBE_INTERVAL = Duration.ofMinutes(5);
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(5);
   private static final Duration WARNING_INTERVAL = Duration.ofMinutes(1);
@@ -58,6 +61,7 @@ public final class Archiver implements AutoCloseable {
   private volatile boolean isReachable = true;
   private volatile boolean isClosed;
   private Deadline nextProbe = Deadline.after(Duration.ZERO);
+  private Deadline nextNameCheck = Deadline.after(Duration.ZERO);
   private @Nullable LogUploader countedUploader;
   private OptionalLong term = OptionalLong.empty();
 
@@ -142,6 +146,14 @@ public final class Archiver implements AutoCloseable {
       return;
     }
     LogUploader current = uploader;
+    if (current != null && nextNameCheck.isExpired()) {
+      if (!current.getHistory().hasName()) {
+        LOGGER.error("the bucket has lost objects, so the backup begins again");
+        uploader = null;
+        current = null;
+      }
+      nextNameCheck = Deadline.after(NAME_CHECK_INTERVAL);
+    }
     if (current == null) {
       current =
           new LogUploader(
@@ -180,7 +192,10 @@ public final class Archiver implements AutoCloseable {
   }
 
   private ArchivedHistory.Checkpoint uploadCheckpoint(ArchivedHistory history) throws IOException {
-    history.writeName(); // While the bucket is down, this fails before the database is flushed.
+    if (!history
+        .hasName()) { // While the bucket is down, this fails before the database is flushed.
+      throw new IOException("the bucket has lost history=" + history.name());
+    }
     FileOperations.deleteRecursively(workDirectory);
     try {
       machine.saveCheckpoint(workDirectory);

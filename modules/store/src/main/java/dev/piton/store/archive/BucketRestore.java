@@ -117,8 +117,6 @@ public final class BucketRestore {
       replayLog(storage);
       Policy policy = history.readLastPolicy();
       if (policy.version() > storage.getPolicies().readPolicy().version()) {
-        // This main may have a redacted file, at its tip and so at every later sequence.
-        policy = policy.withRedactions(policy.redactions().withCleanSequence(Long.MAX_VALUE));
         WriteBuffer buffer = storage.createBuffer();
         // The restored tip may precede the removal of a redacted file.
         Redactions redactions =

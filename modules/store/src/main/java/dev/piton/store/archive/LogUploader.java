@@ -47,17 +47,20 @@ final class LogUploader {
     this.history = history;
     this.log = log;
     this.storage = storage;
-    history.writeName();
     checkpoint = history.readLastCheckpoint();
     Optional<ArchivedHistory.Segment> last = history.findLastSegment();
     if (last.isPresent()) {
       runIndex = last.get().runIndex();
       lastIndex = last.get().lastIndex();
       checkContinuation(last.get());
+      if (!history.hasName()) {
+        beginRun(lastIndex); // The name precedes every segment, so the bucket has lost objects.
+      }
     } else {
       runIndex = Math.max(checkpoint.index(), storage.getMain().findRestoredIndex().orElse(0));
       lastIndex = runIndex;
     }
+    history.writeName();
   }
 
   /** An only store with an old disk reuses indexes. Its entries must not extend the lost ones. */
