@@ -156,10 +156,12 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 - [Measuring Git and the floors in the same run](peer-benchmark.md)
 - [Membership changes, disk faults and containers in the simulator](simulator-faults.md)
 - [The simulator as a separate tool](simulator-tool.md)
+- [Simulating large jobs, and 0.6.0 as their baseline](large-job-simulation.md)
 
 ## Whole-system runs
 
 - [Baseline](baseline.md)
+- [3 million files with real contents, on one machine](real-size.md)
 - [The three failures: naive designs against Piton](three-failures.md)
 - [Every interface, from one file to the whole repository](interfaces.md)
 - [The first run on separate machines](first-fleet-run.md)

@@ -1,0 +1,46 @@
+# 3 million files with real contents, on one machine
+
+The question was whether any interface costs more with the repository's size than its job needs.
+
+## Generating and importing
+
+| Repository | Options of `sim generate` | Size | Time | Import into one store |
+|---|---|---|---|---|
+| A tenth, with its history | `--scale 10` | 7.3 GB | At most 90 s on 8 busy cores; 171 s of CPU time | Not run |
+| A tenth | `--scale 10 --commits 2000` | 2.1 GB | 15 s on 6 cores, and the same commit id on 2 | |
+| Wide | `--scale 100 --small-contents --commits 10000` | 0.8 GB | 40 s on 6 busy cores | 225 s at a load of 70; 1,042 s of the store's CPU time |
+| Real source files | `--scale 100 --small-assets --commits 10000` | 5.3 GB | 111 s on 32 idle cores | Stopped after 290 s, at commit 9,191, with 2,999,221 files; 2,014 s of the store's CPU time |
+| The real tip | `--scale 100 --commits 20000` | 20 GB | 200 s on 32 idle cores | Stopped after 250 s, at 89% of the files and before the binaries. The store then held 21 GB for 4.4 GB of objects |
+
+The generator was left as it is. **The whole 22 GB tip was never served:** Git, a store and two caches need four copies, and the machines had 30 to 80 GB free.
+The 90 GB of history were not generated.
+
+## The interfaces
+
+`scripts/measure-real-size` on the real source files, at `bdef6894`, twice; the figures are in [performance](../docs/performance.md#3-million-real-source-files).
+The store was still deriving blame and sealing packs. Blame advanced by about 2 of the initial commits of 3,000 files a second, and was 8,300 commits behind at the end. Blame on demand took 22 ms meanwhile.
+
+- A mount is usable in 151 and 162 ms on a host that has just started, where 300 were required.
+- Its first read ends only at 453 and 617 ms, and a later mount with its read takes 59 and 94. A wrong guess was that the prefetcher counts only bytes, and so fetches
+  thousands of small files for a miss: it charges 2 KiB an object. 6,000 files took 406 ms at a load of 46, which points to the new JVM and not to the size. That is not proven.
+- The plain Git URL is the one cost that grows, since the client gets every tree. On the wide repository a region cache spent 20 to 26 s of CPU time on each clone with a heap of
+  3 GiB, and 65 s with 1 GiB: it loaded and translated each tree twice, to plan and to send. With 8 GiB the first clone took 27 s and the second 3.7 s.
+- The peer is `git upload-pack` over `file://` on the generated packs, without bitmaps, and not `git http-backend`.
+
+## Mounts over time
+
+One host with a heap of 256 MiB on the wide repository, at a load of 100 to 190. First 300 s of `sim replay --jobs mount`: 5,600 mounts beside 18 lands a second, with no promise broken.
+Then 8,000 mounts that each read a file and wrote one.
+
+| After | Live heap, MB | Anonymous memory, MB | The node table, MB | The host's descriptors | Entries in `.mounts` |
+|---|---|---|---|---|---|
+| 30 s | 92 | 452 | 7 | 201 | 20, with jobs running |
+| 5,600 mounts | 102 | 588, and 514 after `System.trim_native_heap` | 27 | 210 | 5 |
+| 7,600 | 104 | 528 | 27 | 216 | 5 |
+| 13,600 | 104 | 532 | 27 | 216 | 5 |
+
+During the replay the helper stayed at 864 KB, 14 descriptors and one mount.
+
+Under faults, `sim run --jobs mount` ran 360 s of `faults` on 9,000 files, with 322 large jobs, host caches of 24 MiB and a further fault on a host every 17 s.
+That was 2,500 mounted jobs, 35 faults that took effect, and one replaced host. No promise was broken. 9% of the jobs got an explicit error, most because their host was down. None got `EIO`,
+so this run does not show a read that reaches its deadline.
