@@ -177,6 +177,19 @@ class ArchiveTest {
   }
 
   @Test
+  void sequenceOutOfReachNamesTheOtherHistories() throws IOException {
+    landFiles(1);
+    waitUntilArchived();
+    String ownName = listObjects("histories/").getFirst().getFileName().toString();
+    String otherName = "earlier-" + "1".repeat(32);
+    bucket.writeBytes("histories/" + otherName, new byte[] {1});
+
+    assertThatThrownBy(
+            () -> new BucketRestore(bucket, ownName, 2L).writeCheckpoint(allocateTarget()))
+        .hasMessageEndingWith("--history also takes " + otherName);
+  }
+
+  @Test
   void restoreToAnEarlierSequenceKeepsTheNewestPolicy() throws IOException {
     landFiles(2);
     BlobId blob = new BlobId(Digest.compute(new byte[1]));

@@ -91,8 +91,20 @@ public final class BucketRestore {
         FileOperations.deleteRecursively(workDirectory);
       }
     }
+    List<String> otherNames =
+        ArchivedHistory.listHistories(history.bucket()).stream()
+            .map(ArchivedHistory::name)
+            .filter(name -> !name.equals(history.name()))
+            .toList();
     throw new IOException(
-        "cannot restore history=" + history.name() + ": " + String.join("; ", problems));
+        "cannot restore history="
+            + history.name()
+            + ": "
+            + String.join("; ", problems)
+            + (otherNames.isEmpty()
+                ? ""
+                : ". A restored history lacks the earlier sequences; --history also takes "
+                    + String.join(", ", otherNames)));
   }
 
   /**
