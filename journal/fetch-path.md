@@ -58,6 +58,7 @@ A seed that no tuning had used, three runs side by side on 10 cores each of one 
 | A cold one across 80 ms, in 3 requests; its bound | 2.56, 2.46, 2.18 s; 3.71, 2.68, 3.02 | |
 | A wide land, region CPU s | 1.66, 1.79, 1.85 | 2 |
 | A new region cache, MB/s | 260, 250, 163. The third overlapped the other runs' warm-up. With 16 cores and another seed, 291 | **200: missed once** |
+| 30,000 files, cold checkouts per region CPU second, at `99ae8907`; 0.6.0 beside it on 16 other cores | 199, 153, 166; 331, 183, 220. The last two pairs waited minutes for the hypervisor | **10% worse: missed,** at 16 to 40% |
 
 The benchmark now makes 30,000 fetches before it measures, since C2 compiles a method that runs once a request only after 15,000. The earlier code gave 335 with that warm-up, on 16 cores.
 
@@ -75,6 +76,8 @@ The benchmark now makes 30,000 fetches before it measures, since C2 compiles a m
 - **Most of a region's cost is for each byte:** large streams cost 1.3 of the 1.6 ms. A byte is copied five times: out of the page cache, into a new array, into the TLS buffer, out of the heap, and into the socket.
   The floor sends one buffer that stays in the processor's cache. A pooled batch would remove the allocation, for an estimated tenth. The rest needs TLS outside the JDK.
 - **The device adds 0.6 to 1 ms,** against 0.3 in isolation: the kernel allocates and clears 113 pages, and two threads are woken.
+- **The small repository** was 13% worse than 0.6.0 before these changes and 0.7.0's search and policy, by another method, and the cause of the wider gap is unknown. Those runs end after 5,000 checkouts, while C2 still compiles.
+  0.6.0 served them from the heap. With the disk on tmpfs the gap was 31 to 55%, and the threads for the device were busy, so reads there seem to need a hand-off. Next: profile this row on an idle machine, and bisect it.
 - **A host's profile is flat.** Beyond zstd, SHA-256 and collections, no method has 3%. A fetch that names the version which the host has would save a request and the unchanged trees, about a seventh of a partly changed large checkout.
 
 
