@@ -75,6 +75,8 @@ class SimulatorReplayTest extends SimulatorTestBase {
         replays.forEach(replay -> replay.waitForExit().assertExitCode(0));
       } finally {
         replays.forEach(RunningCommand::close);
+        // The test cluster does not know the process that the replace command started.
+        cluster.runClusterCommand("down");
       }
     }
     Path packed = histories.resolve("host-2.packed");
