@@ -111,9 +111,36 @@ configuration, cost a cluster its leader ([membership changes](membership-change
 |---|---|
 | Write our own Raft | Rejected: all the fault evidence belongs to this one |
 | Patched copies of `NodeImpl` and `Replicator` | Would replace four workarounds, but means owning the library's two central classes. Not tried |
-| One package tree for the library, one package for the workarounds | Chosen. `docs/consensus.md` has the table |
+| One package tree for the library, one package for the workarounds | Chosen. [The table](#the-workarounds) lists them |
 
 `storage` now has its own entry type, and two adapters implement the library's storage interfaces. The bytes on disk
 are unchanged. The two classes that sat in the library's package use reflection instead, which also removed the capture of
 the replicator group from an unrelated callback. The price is that a renamed member fails at run time rather than at compile
 time; each has a test that reaches it. The review expected about 150 lines fewer. The adapters made the module longer instead.
+
+## The workarounds
+
+| Class | The library | Workaround | Test |
+|---|---|---|---|
+| `StalledReplicators` | Stops replicating to a follower that rejects an append during a snapshot install | Resets the replicator by reflection, checked every 100 ms | `SnapshotTest` |
+| | Never adds a voter that catches up before the leader waits for it, until the next write | Repeats its check by reflection | `StalledReplicationTest` |
+| `CoveredAppends` | Rejects an append from before the follower's snapshot, and never raises the next index | Drops the entries that the snapshot has. A replica whose snapshot contradicts them stops | `StalledReplicationTest` |
+| `MemoryLog` | Keeps each entry in memory until it is applied, so a long uncommitted log never reaches a majority | Evicts synced entries by reflection | `StalledReplicationTest` |
+| `CompactionBarrier` | Takes an entry that is compacted during its read for corruption | Wraps the replicators' log manager, and delays the deletion | `CompactionBarrierTest` |
+| `NodeLock` | Blocks its getters while it writes the term | Waits 500 ms for its lock by reflection, and then reports no leader | `StalledFollowerTest` |
+| `Priorities` | Can build a request with a null id while the election priority changes | Replaces the id's cached text by reflection | `PrioritiesTest` |
+| `CatchUps` | Rejects a transfer while a new voter catches up | Cancels the catch-up by reflection | `LeadershipTransferTest` |
+| `SuspendSignal` | Takes SIGUSR2, which Flight Recorder needs | Restores the JVM's handler by reflection | `ProfilingTest` |
+| `ForgedRequests` | Cannot give up a vote | Handles a vote request from the node itself | `VoteForfeitTest` |
+| | Rejects a transfer until the leader has applied its log | Sends `TimeoutNow` directly | `ApplyBacklogTest` |
+| | Announces a commit to a follower only after that follower's acknowledgement | A follower handles an empty append with the index of its read | `FollowerReadTest` |
+| `VoteRules` | Ignores a stored snapshot in a vote; grants pre-votes as leader | Denies both | `VoteRulesTest` |
+| | Denies a pre-vote from outside its configuration | Rewrites the candidate's id if its log is more recent | `MissedMembershipChangeTest` |
+| | Lets a node with an uncommitted removal block an election | Rewrites the position of a candidate that has the joint configuration | `InterruptedMembershipChangeTest` |
+| `Elections` | Splits the vote when pre-votes cross | Rewrites the granted pre-votes of the higher id | `ElectionsTest` |
+| `RaftTimers` | Wakes every millisecond, and times elections regardless of syncs | Timers that sleep, check four times per timeout, and wait for votes in flight | `RaftTimersTest` |
+| `ElectionTimeout` | Has a fixed timeout | The options' getter returns one that grows | `ElectionTimeoutTest` |
+| `CommitNotifier` | Announces a commit with the next heartbeat | Sends an empty append at once | `CommitNotifierTest` |
+| `CommitState` | Exports the commit index only as far as it is applied | Reads it, the term and the configuration by reflection | `FollowerReadTest` |
+| `FlowControl` | Lets the log outrun a majority's state machines | Delays acknowledgements | `FlowControlTest` |
+| `ProposalFailures` | Has one error code for failures before and after an append | Classifies the message; an unknown one is `OUTCOME_UNKNOWN` | `ReplicationTest` |

@@ -99,3 +99,36 @@ changes were not modelled either, and the argument above was wrong: see [members
 `RandomFaultTest` partitions, wipes, rolls back and restarts a random minority under writes, reads and
 snapshots. Two runs of 150 rounds with 3 voters and 150 with 5 lost no write and gave no stale read. Its
 replicas share a process and stop cleanly, so it covers neither power loss nor SIGKILL.
+
+## The runs of `spec/check`
+
+`spec/recovery_gate.pml` has fixed voters, and interleaves single votes and probes:
+
+| Option | Voters | Terms | Restarts | Restriction | Rules removed |
+|---|---|---|---|---|---|
+| `--quick`, in CI | 3 | 2 | 1 | None | The whole gate, the vote forfeit, the fence |
+| | 3 | 2 | 1 | The restart [replaces a machine](../docs/consensus.md#replaced-machines) that keeps running | The registration |
+| None | 3 | 3 | 1 | None | The second round, the first round's bound |
+| | 3 | 2 | 3 | One candidate a term; each voter restarts once | |
+| | 5 | 2 | 1 | One candidate a term | |
+| `--full` | 3 | 2 | 2 | None | The leader among the responders, recovered responders |
+| | 3 | 3 | 2 | None | |
+| | 3 | 2 | 3 | None | |
+| | 3 | 3 | 1 | The restart replaces a machine | |
+| | 3 | 2 | 2 | The first restart replaces a machine | |
+| | 5 | 2 | 2 | One candidate a term; two other voters restart while both terms have a leader and nothing is committed | |
+
+`--quick` checks a read in its runs of three voters. It removes the read's quorum, its open gates, the leader's first commit, the leader's
+configuration, and the list of processes. Only five voters need that list; without an option they are checked with it, as are reads during growth and a leader's removal.
+
+`spec/membership.pml` has joint consensus, and takes an election or a round of probes as one step. Three voters add a fourth,
+and then grow to five or remove one. "Elections" also checks that a running quorum can elect a leader.
+
+| Option | Change | Terms | Restarts | Restriction or check | Rules removed |
+|---|---|---|---|---|---|
+| `--quick`, in CI | Remove | 2 | 2 | None | Configured stores, pre-votes from outside the voters |
+| | Remove | 2 | 1 | Elections | |
+| None | Grow | 2 | 2 | Two given voters restart after both changes | Peers' configurations, a removed voter's vote, the bound from voters only |
+| | Grow | 2 | 1 | Elections | |
+| | Remove the first leader | 3 | 1 | Elections | |
+| `--full` | Grow | 2 | 2 | Restarts follow both changes | |
