@@ -173,6 +173,7 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 
 ## Checks and reviews
 
+- [Why each guarantee holds](guarantee-mechanisms.md)
 - [Independent check of the promises](independent-check.md)
 - [Independent review of the changes after 1f240f8](independent-review.md)
 - [Independent check of the membership and writeback fixes](membership-review.md)
