@@ -31,6 +31,22 @@ conflict is a read too, since the stores report it only from committed state.
 and its end. That rests on Piton's own answers and on the trace giving the host a merge, so replays can also probe reference clocks over UDP. Probes are tested on
 loopback and in property tests; their gain on real machines was not measured here. Between regions it must be small, since a probe's round trip is 80 ms and a merge's about 110.
 
+## The constraints
+
+The unknowns are the true time of each job's start and end, and of each changeset's commit.
+
+| Evidence | Constraint |
+|---|---|
+| Main is linear | Sequence N commits no later than N + 1 |
+| A job or a watch got N | N committed before the job ended |
+| A read of main got N | The read started before N + 1 committed |
+| A merge landed as N | It started before N committed |
+| A response without a sequence is correct from A to B | A committed before it ended, and it started before B + 1 committed. If it is correct in several ranges, this holds for one of them |
+| A conflict | The first change to each path that it names committed before it ended. It started before the first change to any other of its paths |
+| Two events on one machine | They are as far apart as recorded, within `--clock-drift` (500 ppm). Their order is exact |
+| A probe | The reference read its clock between the probe's sending and its response |
+| `--clock-error MS`, if given | No two clocks ever differ by more |
+
 ## Sensitivity on the real histories
 
 For 333 random reads of main at peak load, the least staleness in changesets that would be reported, at about 44 lands/s. It comes from the shortest paths
