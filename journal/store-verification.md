@@ -56,3 +56,5 @@ One run on one thread, on a shared machine with a load average near 150, and a w
 It has not been run on a database larger than memory. Objects are read in key order, which is random on disk.
 
 `VerificationTest` plants 18 kinds of damaged record and flips bits in both kinds of file.
+
+The run of 163 s, on 14 GB, took 1 GiB of additional memory.
