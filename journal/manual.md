@@ -28,5 +28,5 @@ more than two sentences in common. The length is the number of rules, limits and
 |---|---|
 | Move the internals and the tools' pages to the journal | It reaches 32,000 and saves no reader a word. Formats and methods must stay current, and an entry describes the code of its time. Rejected |
 | Shorten the sentences | They are already terse enough to need a second reading. Not tried |
-| Put `docs/` into `guides/`, `reference/` and `internals/`, and give the migration its own page | Error messages, comments and five tests name today's paths. The README's tables separate the three instead |
+| Put `docs/` into `guides/`, `reference/` and `internals/`, and give the migration its own page | Error messages, comments and six tests name today's paths. The README's tables separate the three instead |
 | Remove behavior | The one large gain. Reruns without a key, the repair of a damaged majority and the spare tree each take hundreds of words |
