@@ -33,7 +33,7 @@ A watch writes a heartbeat only every 3 s, so the check at each write missed the
 most 1,091 ms with the single poll and a paused cache.
 
 A store's database can be behind its log after a crash, and it serves reads by id without a quorum. So stores keep the same `policy` file as caches. The file names its history, since a restore
-lowers the version. Remaining gap: a store that is killed before the first flush of its life has no history when it opens, and ignores the file until it replays its log.
+lowers the version. A store that is killed before the first flush of its life has no history when it opens. At first it ignored the file then, which [leaked](access-and-search-check.md).
 
 ## No write after a revocation
 

@@ -196,8 +196,10 @@ static bool names_head(const char *argument) {
   return false;
 }
 
-/* Returns whether the command would read the workspace around it, which a host cannot. */
-static bool reads_workspace(char **arguments, const char *working_directory) {
+enum workspace_use { NO_WORKSPACE, SEARCHES_EDITS, NAMES_BASE };
+
+/* Returns what the command would read of the workspace around it, which a host cannot. */
+static enum workspace_use find_workspace_use(char **arguments, const char *working_directory) {
   bool searches_edits = strcmp(arguments[0], "grep") == 0;
   bool has_head = false;
   for (char **argument = arguments + 1; *argument != NULL && strcmp(*argument, "--") != 0; argument++) {
@@ -205,7 +207,8 @@ static bool reads_workspace(char **arguments, const char *working_directory) {
     if (strcmp(*argument, "-e") == 0 && argument[1] != NULL) argument++;
     else if (strcmp(*argument, "--rev") == 0 || strncmp(*argument, "--rev=", strlen("--rev=")) == 0) searches_edits = false;
   }
-  return (searches_edits || has_head) && is_in_workspace(working_directory);
+  if (!(searches_edits || has_head) || !is_in_workspace(working_directory)) return NO_WORKSPACE;
+  return has_head ? NAMES_BASE : SEARCHES_EDITS;
 }
 
 static bool is_hosted(char **arguments) {
@@ -277,10 +280,14 @@ int run_on_host(char **arguments, const char *working_directory, bool has_jvm) {
   if (!is_hosted(arguments) || url == NULL || !is_token_valid(job.token)) {
     return COMMAND_NOT_STARTED;
   }
-  if (reads_workspace(arguments, working_directory)) {
-    if (has_jvm) return COMMAND_NOT_STARTED;
-    fputs("piton: in a workspace, this command needs the whole distribution; name a revision, such as --rev main\n", stderr);
+  enum workspace_use use = find_workspace_use(arguments, working_directory);
+  if (use != NO_WORKSPACE && has_jvm) return COMMAND_NOT_STARTED;
+  if (use == NAMES_BASE) {
+    fputs("piton: in a workspace, HEAD needs the whole distribution; name a revision, such as --rev main\n", stderr);
     return EXIT_USAGE;
+  }
+  if (use == SEARCHES_EDITS) {
+    fputs("piton: warning: without the whole distribution, grep searches main by default, and no local edits; --rev names a revision\n", stderr);
   }
   job.arguments = arguments;
   job.working_directory = working_directory;

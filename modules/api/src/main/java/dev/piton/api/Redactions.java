@@ -106,13 +106,13 @@ public final class Redactions {
   }
 
   /**
-   * As {@link #checkFile}, and also if a large file has a chunk of a redacted one, which would make
-   * it unreadable.
+   * As {@link #checkFile}, and also if a chunk of a large file is redacted, which would make it
+   * unreadable. A chunk may be that of a redacted large blob, or a whole small one.
    */
   public void checkChunks(
       RepositoryPath path, @Nullable TreeValue value, Function<ObjectId, StoredObject> reader) {
     checkFile(path, value);
-    if (blobsByObject.size() > objectsByBlob.size()
+    if (!isEmpty()
         && value instanceof TreeValue.File file
         && file.blob().manifest() != null) {
       for (BlobId chunk : Manifest.decode(reader.apply(file.blob().manifest())).chunks()) {

@@ -6,6 +6,7 @@ import dev.piton.config.NodeConfig;
 import dev.piton.model.CorruptDataException;
 import dev.piton.server.http.ServedHistory;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Base64;
@@ -33,25 +34,27 @@ final class PolicyRecord {
 
   /**
    * Gives {@code policies} the record if it is of this epoch and history, and records each later
-   * version.
+   * version. It deletes any other record, so one that remains belongs to the node's data.
    */
   static void attachRecord(NodeConfig config, ServedHistory history, PolicyHolder policies) {
     PolicyRecord record =
         new PolicyRecord(
             config.dataDirectory().resolve("policy"),
             () -> config.epoch() + " " + history.getHistoryId() + "\n");
-    record.newest = record.readPolicy();
+    record.newest =
+        record.readPolicy(history.isAwaitingReplay() ? config.epoch() + " " : record.owner.get());
     policies.adoptPolicy(record.newest);
     policies.setRecorder(record::savePolicy);
   }
 
-  private Policy readPolicy() {
+  private Policy readPolicy(String expectedPrefix) {
     try {
       String text = RecordFile.readText(file);
-      String prefix = owner.get();
-      if (text.startsWith(prefix)) {
-        return Policy.CODEC.decode(Base64.getDecoder().decode(text.substring(prefix.length())));
+      if (text.startsWith(expectedPrefix)) {
+        return Policy.CODEC.decode(
+            Base64.getDecoder().decode(text.substring(text.indexOf('\n') + 1)));
       }
+      Files.deleteIfExists(file);
     } catch (IOException | CorruptDataException e) {
       LOG.warn("cannot read the policy from file={}: {}", file, e.toString());
     }

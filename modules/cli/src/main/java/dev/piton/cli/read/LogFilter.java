@@ -81,6 +81,7 @@ final class LogFilter {
     var _ = new LinePattern(pattern); // Bounds its size, and names what is invalid.
     if (!isLiteral && !options.isExtended) {
       BasicSyntax.rejectOperators(text);
+      BasicSyntax.warnOfOperators(invocation, text);
     }
     try {
       return Pattern.compile(

@@ -30,6 +30,8 @@ import dev.piton.model.RepositoryPath;
 import dev.piton.query.glob.FileMatcher;
 import dev.piton.query.glob.Pathspec;
 import dev.piton.workspace.Workspace;
+import dev.piton.workspace.scan.WorkspaceStatus;
+import dev.piton.workspace.state.WorkspaceException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -106,7 +108,7 @@ public final class GrepCommand implements Subcommand {
         invocation,
         query,
         named.revisions().isEmpty() ? revision.findRevision() : named.revisions().getFirst())) {
-      options.rejectBasicSyntax(patterns);
+      options.checkBasicSyntax(invocation, patterns);
       ListCommand.warnOfRootGlobs(invocation, globs);
       if (options.isQuiet) {
         throw new CommandException(ExitCode.ERROR, "no match");
@@ -150,12 +152,21 @@ public final class GrepCommand implements Subcommand {
     }
     Revision base;
     LocalEdits edits;
+    List<RepositoryPath> outsidePaths;
     // The lock ends before the output, whose reader may run another command in the workspace.
     try (Workspace workspace = Workspaces.openWorkspace(invocation)) {
       base = new Revision.Id(workspace.getState().base().changeset());
-      edits = new LocalEdits(root, workspace.getStatus().scan().changes(), query);
+      WorkspaceStatus status = workspace.getStatus();
+      edits = new LocalEdits(root, status.scan().changes(), query);
+      outsidePaths = status.scan().outsidePaths();
     }
-    return searchRevision(invocation, query, base, edits);
+    boolean hasMatch = searchRevision(invocation, query, base, edits);
+    if (!hasMatch && !outsidePaths.isEmpty()) {
+      invocation.printWarning(
+          "local files outside the checked-out paths were not searched: "
+              + WorkspaceException.describePaths(outsidePaths));
+    }
+    return hasMatch;
   }
 
   private boolean searchRevision(

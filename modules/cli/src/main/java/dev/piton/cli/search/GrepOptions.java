@@ -2,6 +2,7 @@ package dev.piton.cli.search;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.read.BasicSyntax;
 import dev.piton.query.grep.LinePattern;
 import java.util.ArrayList;
@@ -106,9 +107,10 @@ final class GrepOptions {
   }
 
   /** Follows a search without a match, which a pattern in Git's default syntax would explain. */
-  void rejectBasicSyntax(List<String> texts) {
+  void checkBasicSyntax(Invocation invocation, List<String> texts) {
     if (!isLiteral && syntaxFlags.length == 0) {
       texts.forEach(BasicSyntax::rejectOperators);
+      texts.forEach(text -> BasicSyntax.warnOfOperators(invocation, text));
     }
   }
 }

@@ -8,6 +8,11 @@ import java.util.Optional;
 public interface ServedHistory {
   HistoryId getHistoryId();
 
+  /** Returns whether the history's id is only in a log that the node has yet to apply. */
+  default boolean isAwaitingReplay() {
+    return false;
+  }
+
   /** Receives the history that a downstream cache requires, which is never {@code NONE}. */
   default void recordRequiredHistory(HistoryId required) {}
 

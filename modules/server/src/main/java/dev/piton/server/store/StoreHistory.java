@@ -55,6 +55,12 @@ public final class StoreHistory implements ServedHistory {
     return store.getHistoryId();
   }
 
+  /** True after a crash before the database's first flush. */
+  @Override
+  public boolean isAwaitingReplay() {
+    return !hasStartedEmpty && !store.isHistoryIdPending() && getHistoryId().isNone();
+  }
+
   @Override
   public Optional<String> findRejectionReason() {
     if (store.isHistoryIdPending()) {

@@ -313,6 +313,23 @@ class RedactionTest {
   }
 
   @Test
+  void tipNeverHasAChunkThatEqualsARedactedSmallBlob() {
+    HttpApi api = CLUSTER.getApi();
+    String secret = "chunk " + SECRET;
+    String content = "p".repeat(CHUNK_BYTES) + secret;
+    api.landFiles("Leak", Map.of("chunk/small", secret, "chunk/large", content));
+    api.landFiles("Fix one", Map.of("chunk/small", "fixed"));
+    assertThat(CLUSTER.createCommand("redact", hashText(secret)).run().assertExitCode(1).stderr())
+        .contains("chunk/large", "land its removal first");
+    api.landFiles("Fix the other", Map.of("chunk/large", "fixed"));
+
+    AccessChecks.changePolicy(CLUSTER, "redact", hashText(secret));
+
+    assertRedacted(sendChange("/v1/land", Map.of("path", "chunk/large", "content", content)));
+    AccessChecks.changePolicy(CLUSTER, "unredact", hashText(secret));
+  }
+
+  @Test
   void draftFromBeforeTheRedactionDoesNotLand() {
     String text = "draft " + SECRET;
     String draft =

@@ -110,13 +110,28 @@ class TokenRevocationTest {
 
   @Test
   void nodeThatRestartsAloneKeepsItsRevocations() {
-    TestNode host = CLUSTER.getFirstHost();
-    TestNode store = CLUSTER.getNodes("store").getFirst();
     // The store's database then has its history after the crash, but not the revocation.
-    CLUSTER.stopNode(store, Signal.TERM);
+    CLUSTER.stopNode(CLUSTER.getNodes("store").getFirst(), Signal.TERM);
     AccessChecks.startNodes(CLUSTER);
-    String token = AccessChecks.issueTokenText(CLUSTER, "restarted");
-    AccessChecks.changePolicy(CLUSTER, "revoke", "--subject", "restarted");
+    try {
+      assertRevocationSurvivesCrash(CLUSTER);
+    } finally {
+      AccessChecks.startNodes(CLUSTER);
+    }
+  }
+
+  @Test
+  void storeThatCrashesBeforeItsFirstFlushKeepsItsRevocations() {
+    try (TestCluster cluster = TestCluster.startSmall()) {
+      assertRevocationSurvivesCrash(cluster);
+    }
+  }
+
+  private static void assertRevocationSurvivesCrash(TestCluster cluster) {
+    TestNode host = cluster.getFirstHost();
+    TestNode store = cluster.getNodes("store").getFirst();
+    String token = AccessChecks.issueTokenText(cluster, "restarted");
+    AccessChecks.changePolicy(cluster, "revoke", "--subject", "restarted");
 
     for (TestNode node : List.of(host, store)) {
       Path record = node.dataDirectory().resolve("policy");
@@ -128,19 +143,15 @@ class TokenRevocationTest {
                 .contains("restarted");
           });
     }
-    AccessChecks.listNodes(CLUSTER).forEach(node -> CLUSTER.stopNode(node, Signal.KILL));
-    try {
+    AccessChecks.listNodes(cluster).forEach(node -> cluster.stopNode(node, Signal.KILL));
       for (TestNode node : List.of(host, store)) {
-        CLUSTER.startNode(node);
+        cluster.startNode(node);
         Polling.waitUntil(
             node.name() + " to listen",
-            () -> AccessChecks.readStatus(node, CLUSTER.getToken(), "/v1/status") == 200);
+            () -> AccessChecks.readStatus(node, cluster.getToken(), "/v1/status") == 200);
         assertThat(AccessChecks.readStatus(node, token, "/v1/status"))
             .as(node.name())
             .isEqualTo(401);
       }
-    } finally {
-      AccessChecks.startNodes(CLUSTER);
-    }
   }
 }

@@ -109,6 +109,17 @@ class HostedJobTest {
   }
 
   @Test
+  void launcherAloneSearchesMainInAWorkspaceAndWarns() {
+    createScript("\"$0\" checkout out fixed/a --rev 1").runSuccessfully();
+
+    CommandResult result = createScript("cd out; \"$0\" grep new fixed/a").runSuccessfully();
+
+    assertThat(result.getStdout()).isEqualTo("fixed/a:2:new\n");
+    assertThat(result.stderr()).contains("searches main", "no local edits");
+    createScript("cd out; \"$0\" grep new HEAD").run().assertExitCode(2);
+  }
+
+  @Test
   void errorBeforeTheCommandStartsHasItsExitCode() {
     CommandResult result = createScript("PITON_TOKEN=invalid \"$0\" cat fixed/a").run();
     assertThat(result.assertExitCode(1).stderr()).contains("token");

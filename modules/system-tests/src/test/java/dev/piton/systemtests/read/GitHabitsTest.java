@@ -96,6 +96,16 @@ class GitHabitsTest {
         .isEqualTo(runScript(origin, "git grep -I " + arguments));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"grep 'fo\\+'", "grep 'o\\{2\\}'", "grep '\\(foo\\)'", "log --grep 'Fix\\?'"})
+  void emptyResultOfABasicOperatorHasAWarning(String arguments) {
+    assertThat(createScript(origin, "piton " + arguments).runSuccessfully().stderr())
+        .contains("is a literal in RE2 syntax");
+    assertThat(createScript(origin, "piton " + arguments + " -E").runSuccessfully().stderr())
+        .isEmpty();
+  }
+
   @Test
   void grepInAWorkspaceSeesItsEditsAndTheRestOfItsBase() {
     List<Path> pair =
@@ -118,6 +128,14 @@ class GitHabitsTest {
     }
     assertThat(runScript(pair.getFirst(), "piton grep -l foo --rev main"))
         .isEqualTo("src/deep/b.java\nsrc/e.java\n");
+  }
+
+  @Test
+  void grepWithoutAMatchNamesTheLocalFilesThatItSkipped() {
+    Path workspace = createEditedPair("echo unique >stray").getFirst();
+
+    assertThat(createScript(workspace, "piton grep unique").runSuccessfully().stderr())
+        .contains("were not searched", "stray");
   }
 
   /** Git's hunk headers also name a function, and its binary patches have other bytes. */
