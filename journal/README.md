@@ -97,6 +97,7 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 - [Long queries and the slots that they hold](query-preemption.md)
 - [Local clusters, deployment and keys](local-cluster-and-keys.md)
 - [One policy record for revocations, trust rules and redactions](access-policy.md)
+- [An independent check of access and search](access-and-search-check.md)
 - [Hosts that join, and the exchange of OIDC tokens](joined-hosts-and-oidc.md)
 
 ## Checkout on a host

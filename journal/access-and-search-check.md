@@ -42,4 +42,4 @@ The first attempt to reproduce it found nothing, since an import had already flu
 - The `merged` blob of a conflict from before a redaction has the secret under another id. Only the caller of that rebase was told the id, and no command lists such blobs. The manual now says so.
 - With `-E`, `\<` and `{,2}` are literals, where Git has operators. Neither gives a warning.
 - `bin/piton` alone, in a workspace, takes a pattern that looks like `HEAD` for that revision and refuses it. `-e HEAD` works.
-- Not tried: TLS listeners with a client's token, issuers over TLS, several region caches, a change of leader during a revocation, searches concurrent with a stream of lands, a restore, and a repository above 7,000 files.
+- Not tried: TLS listeners with a client's token, issuers over TLS, several region caches, a change of leader during a revocation, searches concurrent with a stream of lands, a restore, and a repository above 7,200 files.
