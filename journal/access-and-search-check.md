@@ -34,6 +34,8 @@ The first attempt to reproduce it found nothing, since an import had already flu
 | Search agrees with Git | 542 patterns and pathspecs at random revisions, on random nodes; 438 had results | No difference |
 | A damaged index changes no result | 410 more, after zeroing bytes in a running and in a stopped cache, zeroing a third, truncating and deleting | No difference |
 | New content is found at once | 90 lands, drafts and lands on a branch, each followed by a search and a glob | All found |
+| The same while merges land | On a second cluster, with three stores and two region caches: 1,150 searches of main during 360 lands | Each was exact at its sequence, and none was stale |
+| A revocation outlives its leader | There, the leader was killed after `revoke`. 24 reads and lands on the other nodes, half over TLS, some without a token | All 401 |
 | Git's options | 39 `grep` commands in an edited workspace, and 33 `log` commands | They differ only as above, or as documented |
 | Logs have no token | 5.9 MB of logs and audit logs | None of the 16 |
 
@@ -42,4 +44,4 @@ The first attempt to reproduce it found nothing, since an import had already flu
 - The `merged` blob of a conflict from before a redaction has the secret under another id. Only the caller of that rebase was told the id, and no command lists such blobs. The manual now says so.
 - With `-E`, `\<` and `{,2}` are literals, where Git has operators. Neither gives a warning.
 - `bin/piton` alone, in a workspace, takes a pattern that looks like `HEAD` for that revision and refuses it. `-e HEAD` works.
-- Not tried: TLS listeners with a client's token, issuers over TLS, several region caches, a change of leader during a revocation, searches concurrent with a stream of lands, a restore, and a repository above 7,200 files.
+- Not tried: issuers over TLS, well-formed write RPCs other than those that commands send, a restore, and a repository above 7,200 files.

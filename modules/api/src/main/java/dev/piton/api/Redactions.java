@@ -112,9 +112,7 @@ public final class Redactions {
   public void checkChunks(
       RepositoryPath path, @Nullable TreeValue value, Function<ObjectId, StoredObject> reader) {
     checkFile(path, value);
-    if (!isEmpty()
-        && value instanceof TreeValue.File file
-        && file.blob().manifest() != null) {
+    if (!isEmpty() && value instanceof TreeValue.File file && file.blob().manifest() != null) {
       for (BlobId chunk : Manifest.decode(reader.apply(file.blob().manifest())).chunks()) {
         if (isRedacted(chunk)) {
           throw new PitonException(

@@ -144,14 +144,12 @@ class TokenRevocationTest {
           });
     }
     AccessChecks.listNodes(cluster).forEach(node -> cluster.stopNode(node, Signal.KILL));
-      for (TestNode node : List.of(host, store)) {
-        cluster.startNode(node);
-        Polling.waitUntil(
-            node.name() + " to listen",
-            () -> AccessChecks.readStatus(node, cluster.getToken(), "/v1/status") == 200);
-        assertThat(AccessChecks.readStatus(node, token, "/v1/status"))
-            .as(node.name())
-            .isEqualTo(401);
-      }
+    for (TestNode node : List.of(host, store)) {
+      cluster.startNode(node);
+      Polling.waitUntil(
+          node.name() + " to listen",
+          () -> AccessChecks.readStatus(node, cluster.getToken(), "/v1/status") == 200);
+      assertThat(AccessChecks.readStatus(node, token, "/v1/status")).as(node.name()).isEqualTo(401);
+    }
   }
 }
