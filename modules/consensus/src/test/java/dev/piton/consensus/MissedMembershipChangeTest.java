@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -24,6 +25,8 @@ class MissedMembershipChangeTest {
   @BeforeEach
   void startCluster(@TempDir Path directory) throws IOException {
     cluster = new RaftTestCluster(directory, 3);
+    // The schedules need one leader. MembershipTest checks that a change does not depose it.
+    cluster.electionTimeout = Duration.ofSeconds(1);
     cluster.startAll();
     cluster.commitValue("old");
     cluster.nodes.forEach(RaftTestCluster::readValues);
@@ -114,7 +117,7 @@ class MissedMembershipChangeTest {
     for (RaftTestNode node : oldVoters) {
       cluster.startNode(node);
     }
-    assertNoLeader(leader, follower, stale);
+    assertNoLeader(cluster.electionTimeout, leader, follower, stale);
     for (RaftTestNode node : oldVoters) {
       waitUntil(
           node.id + " to await the added voters",

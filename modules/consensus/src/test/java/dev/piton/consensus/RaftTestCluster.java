@@ -32,12 +32,7 @@ import java.util.stream.Stream;
 
 /** Replicas in this process, with real disks and TLS, connected through one {@link Link} a pair. */
 public final class RaftTestCluster implements AutoCloseable {
-  /** Most tests rely on their leader, which a stall of the one process must not depose. */
-  static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(1);
-
-  /** For tests that tolerate any change of leader. */
-  static final Duration SHORT_ELECTION_TIMEOUT = Duration.ofMillis(300);
-
+  static final Duration ELECTION_TIMEOUT = Duration.ofMillis(300);
   private static final Duration TIMEOUT = Duration.ofSeconds(40);
 
   final List<RaftTestNode> nodes = new ArrayList<>();
@@ -223,7 +218,12 @@ public final class RaftTestCluster implements AutoCloseable {
 
   /** Checks that none of {@code candidates} leads during several election timeouts. */
   static void assertNoLeader(RaftTestNode... candidates) throws InterruptedException {
-    long endNanos = System.nanoTime() + ELECTION_TIMEOUT.multipliedBy(5).toNanos();
+    assertNoLeader(ELECTION_TIMEOUT, candidates);
+  }
+
+  static void assertNoLeader(Duration electionTimeout, RaftTestNode... candidates)
+      throws InterruptedException {
+    long endNanos = System.nanoTime() + electionTimeout.multipliedBy(5).toNanos();
     while (System.nanoTime() - endNanos < 0) {
       assertThat(Stream.of(candidates).map(RaftTestNode::getRole))
           .doesNotContain(LogStatus.Role.LEADER);

@@ -34,7 +34,6 @@ class RandomFaultTest {
     var random = new Random(voterCount);
     try (var cluster = new RaftTestCluster(directory, voterCount);
         var executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      cluster.electionTimeout = RaftTestCluster.SHORT_ELECTION_TIMEOUT;
       cluster.snapshotThresholdBytes = 4096;
       cluster.startAll();
       List<Future<?>> clients = new ArrayList<>();
@@ -108,7 +107,7 @@ class RandomFaultTest {
           cluster.startNode(node);
         }
       }
-      Thread.sleep(random.nextInt(2 * (int) RaftTestCluster.SHORT_ELECTION_TIMEOUT.toMillis()));
+      Thread.sleep(random.nextInt(2 * (int) RaftTestCluster.ELECTION_TIMEOUT.toMillis()));
     }
   }
 }

@@ -14,7 +14,6 @@ import dev.piton.consensus.LogStatus.Role;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -24,9 +23,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicationTest {
-  /** For tests that need one leader throughout, which a stall of the process must not depose. */
-  private static final Duration STABLE_TIMEOUT = Duration.ofSeconds(3);
-
   @TempDir Path directory;
 
   @ParameterizedTest
@@ -34,7 +30,6 @@ class ReplicationTest {
   void appliesPipelinedProposalsInOrderAndKeepsThemAcrossFullRestart(int voterCount)
       throws Exception {
     try (var cluster = new RaftTestCluster(directory, voterCount)) {
-      cluster.electionTimeout = STABLE_TIMEOUT;
       RaftTestNode leader = cluster.startAll();
       List<String> expected = IntStream.range(0, 2000).mapToObj(i -> "value-" + i).toList();
       var proposals = expected.stream().map(leader::proposeValue).toList();
@@ -65,7 +60,6 @@ class ReplicationTest {
   @Test
   void reportsDefiniteFailuresAndKeepsAttachmentsLocal() throws Exception {
     try (var cluster = new RaftTestCluster(directory, 3)) {
-      cluster.electionTimeout = STABLE_TIMEOUT;
       RaftTestNode leader = cluster.startAll();
       RaftTestNode follower = cluster.listOthers(leader).getFirst();
       long term = leader.machine.leaderTerm;
@@ -111,7 +105,6 @@ class ReplicationTest {
   @Test
   void followerThatReturnsFromPartitionDoesNotDeposeLeader() throws Exception {
     try (var cluster = new RaftTestCluster(directory, 3)) {
-      cluster.electionTimeout = STABLE_TIMEOUT;
       RaftTestNode leader = cluster.startAll();
       long term = leader.machine.leaderTerm;
       RaftTestNode follower = cluster.listOthers(leader).getFirst();
@@ -120,7 +113,7 @@ class ReplicationTest {
         cluster.isolateNode(follower);
         waitUntil("an election timeout", () -> follower.log.getLeaderId().isEmpty());
         cluster.getLink(follower, leader).stalled = false;
-        Thread.sleep(STABLE_TIMEOUT);
+        Thread.sleep(RaftTestCluster.ELECTION_TIMEOUT);
         cluster.healPartitions();
       }
 
@@ -131,9 +124,8 @@ class ReplicationTest {
   @Test
   void commitsAlthoughRoundTripsExceedTheElectionTimeout() throws Exception {
     try (var cluster = new RaftTestCluster(directory, 3)) {
-      cluster.electionTimeout = RaftTestCluster.SHORT_ELECTION_TIMEOUT;
       cluster.startAll();
-      cluster.setLinkDelay(cluster.electionTimeout.toMillis() * 6 / 10);
+      cluster.setLinkDelay(RaftTestCluster.ELECTION_TIMEOUT.toMillis() * 6 / 10);
 
       RaftTestCluster.waitUntil(
           "five commits under one leader",

@@ -6,7 +6,7 @@ import java.util.function.BooleanSupplier;
 
 /** Polls for a condition in a test's own process. */
 public final class Conditions {
-  private static final Duration TIMEOUT = Duration.ofSeconds(90);
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
   private static final Duration INTERVAL = Duration.ofMillis(1);
 
   private Conditions() {}
