@@ -237,9 +237,13 @@ public sealed interface Revision {
     };
   }
 
-  /** Returns the release branch that this names, or null. */
+  /** Returns the release branch that this names or goes back from, or null. */
   default @Nullable String findBranch() {
-    return this instanceof Branch branch ? branch.name() : null;
+    return switch (this) {
+      case Branch branch -> branch.name();
+      case Ancestor ancestor -> ancestor.base().findBranch();
+      default -> null;
+    };
   }
 
   /** Returns whether a land can change the result of {@link #resolveId}. */
@@ -251,7 +255,8 @@ public sealed interface Revision {
 
   /** Returns a revision that resolves to {@code id}, and names the same branch. */
   default Revision pinTo(ChangesetId id) {
-    return this instanceof Branch branch ? new Branch(branch.name(), id) : new Id(id);
+    String branch = findBranch();
+    return branch != null ? new Branch(branch, id) : new Id(id);
   }
 
   /**

@@ -7,6 +7,7 @@ import dev.piton.api.query.Queries;
 import dev.piton.client.PitonClient;
 import dev.piton.model.ChangesetId;
 import dev.piton.workspace.Workspace;
+import dev.piton.workspace.state.Base;
 import dev.piton.workspace.checkout.CheckoutTarget;
 import dev.piton.workspace.files.SystemCalls;
 import dev.piton.workspace.mount.Mounter;
@@ -237,7 +238,8 @@ public final class Invocation implements AutoCloseable {
     if (name.group().equals("HEAD") && findWorkspaceRoot() != null) {
       try (Workspace workspace =
           Workspace.open(workingDirectory, this::getRepository, getSystemCalls(), environment)) {
-        base = workspace.getState().base().changeset().toString();
+        Base head = workspace.getState().base();
+        base = head.getTip().pinTo(head.changeset()).toString();
       }
     }
     return Revision.parse(base + text.substring(name.end()));

@@ -90,7 +90,7 @@ public final class CheckoutCommand implements JobCommand {
     List<RepositoryPath> selectedPaths = paths;
     if (!globs.isEmpty()) {
       ChangesetId changeset = selected.resolveId(invocation.getRepository());
-      selected = new Revision.Id(changeset);
+      selected = selected.pinTo(changeset);
       selectedPaths =
           invocation
               .getQueries()

@@ -107,6 +107,23 @@ class RefsTest {
         """);
   }
 
+  /** A new branch's tip is a changeset of main, so only the revision can name the branch. */
+  @Test
+  void everyFormOfABranchRevisionSelectsTheBranch() {
+    runScript(
+        """
+        piton branch forms
+        piton checkout glob --glob 'l*' --rev branch:forms; piton checkout parent --rev branch:forms~1
+        piton checkout updated; (cd updated; piton update --rev branch:forms~0)
+        piton checkout tip --rev branch:forms; (cd tip; piton checkout ../head --rev HEAD)
+        for name in glob parent updated head; do (cd $name; piton status | grep 'on branch forms'); done
+        cd tip; echo 1 >forms; draft=$(piton commit -m Forms); piton checkout . --rev HEAD; piton diff HEAD
+        for onto in HEAD~1 branch:forms~0; do
+          fails 1 piton land --draft $(piton cherry-pick $draft --onto $onto) | grep 'is for branch'
+        done
+        """);
+  }
+
   @Test
   void cherryPickCopiesInBothDirections() {
     runScript(

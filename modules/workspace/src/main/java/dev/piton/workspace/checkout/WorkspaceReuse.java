@@ -195,7 +195,7 @@ final class WorkspaceReuse {
               + " has a land that is not settled; piton land settles it, and --clean discards it");
     }
     boolean hasOwnDraft = workspace.hasOwnDraft(state);
-    if (hasOwnDraft && !request.revision().equals(new Revision.Id(state.base().changeset()))) {
+    if (hasOwnDraft && !request.revision().equals(request.revision().pinTo(state.base().changeset()))) {
       throw new WorkspaceException(
           directory
               + " holds the work of draft "

@@ -64,7 +64,7 @@ public final class Updater {
     ChangesetId target = request.revision().resolveId(repository);
     boolean keepsBranch =
         !(request.revision() instanceof Revision.Main
-                || request.revision() instanceof Revision.Branch)
+                || request.revision().findBranch() != null)
             || Objects.equals(request.revision().findBranch(), state.base().branch());
     if (target.equals(state.base().changeset()) && request.addedPaths().isEmpty() && keepsBranch) {
       return new UpdateResult(state.base(), 0, List.of(), List.of());
