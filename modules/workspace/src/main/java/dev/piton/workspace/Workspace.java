@@ -163,13 +163,14 @@ public final class Workspace implements AutoCloseable {
   /** Returns the status at or below {@code paths}. A rename needs both of its paths there. */
   public WorkspaceStatus getStatusOf(List<RepositoryPath> paths) {
     ScanResult wholeScan = marks.refreshMarks(_ -> false);
-    // A commit of everything settles each possible move.
-    if (!paths.contains(RepositoryPath.ROOT)) {
-      marks.recordPossibleMoves(() -> wholeScan);
-    }
     lastStatus =
         StatusBuilder.buildStatus(
             locked, state, repository, wholeScan, paths, this::listUnresolvedPaths);
+    if (paths.contains(RepositoryPath.ROOT)) {
+      marks.recordFoundMoves(lastStatus.uncertainMoves());
+    } else {
+      marks.recordPossibleMoves(() -> wholeScan);
+    }
     return lastStatus;
   }
 

@@ -17,6 +17,7 @@ import dev.piton.workspace.state.PathMarks;
 import dev.piton.workspace.state.WorkspaceException;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -136,6 +137,15 @@ public final class WorkspaceMarks {
       MissingFiles.recordMoves(locked, workspace.getState(), repository, scanner.get());
     } catch (PitonException | SystemCallException | WorkspaceException _) {
       // A commit still applies the evidence that remains.
+    }
+  }
+
+  /** An editor may yet replace a moved file's inode and content. */
+  void recordFoundMoves(Map<RepositoryPath, RepositoryPath> moves) {
+    try {
+      MissingFiles.writeMoves(locked, moves);
+    } catch (SystemCallException _) {
+      // On a read-only or full file system, a commit applies the evidence that remains.
     }
   }
 

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -132,6 +133,26 @@ class MoveOrDeletionTest extends WorkspaceFixture {
     runSteps(MOVES.getFirst());
 
     assertThatThrownBy(() -> land(createCommit("m"))).hasMessageContainingAll(PATH, "notes.log");
+  }
+
+  @Test
+  void moveThatAStatusHasFoundOutlastsARewrite() throws Exception {
+    checkOutSources();
+    runSteps("mv $F notes.log");
+    listChanges();
+    runSteps("sed -i 1,35d notes.log");
+
+    assertThatThrownBy(() -> land(createCommit("m"))).hasMessageContainingAll(PATH, "notes.log");
+  }
+
+  /** {@code cp -r} may write the state first, so that every file is newer than it. */
+  @Test
+  void moveOfADirectoryStopsALandInACopiedWorkspace() throws Exception {
+    checkOutSources();
+    runSteps("cp -r .piton copy; rm -r .piton; mv copy .piton | cp -r src copy; rm -r src; mv copy src");
+    runSteps("mkdir out; mv src/lib out/old");
+
+    assertThatThrownBy(() -> land(createCommit("m"))).hasMessageContaining(PATH);
   }
 
   static List<Arguments> listDeletions() {

@@ -133,15 +133,21 @@ public final class MissingFiles implements AutoCloseable {
       WorkspaceState state,
       Supplier<Repository> repository,
       ScanResult scan) {
-    List<RepositoryPath> pairs = new ArrayList<>();
     try (MissingFiles finder = new MissingFiles(workspace, state, repository)) {
-      finder
-          .findMoves(
+      writeMoves(
+          workspace,
+          finder.findMoves(
               scan,
               scan.changes(),
-              LocalRenames.detectRenames(scan.changes(), finder.files, repository))
-          .forEach((from, to) -> pairs.addAll(List.of(from, to)));
+              LocalRenames.detectRenames(scan.changes(), finder.files, repository)));
     }
+  }
+
+  /** Replaces the record. {@code moves} are those of the whole workspace. */
+  public static void writeMoves(
+      LockedWorkspace workspace, Map<RepositoryPath, RepositoryPath> moves) {
+    List<RepositoryPath> pairs = new ArrayList<>();
+    moves.forEach((from, to) -> pairs.addAll(List.of(from, to)));
     if (!pairs.equals(PathMarks.POSSIBLE_MOVES.readPaths(workspace))) {
       PathMarks.POSSIBLE_MOVES.writePaths(workspace, pairs);
     }

@@ -73,7 +73,7 @@ final class RecordedInodes {
 
   /** Returns whether the times of {@code file} show that no move has brought it to its path. */
   boolean isCreatedInPlace(SkippedFile file, MissingFile missing) {
-    if (mayBeCopiedByMove(file, missing)) {
+    if (mayBeCopiedByMove(file, missing) || mayBeCopiedWithWorkspace(missing)) {
       return false;
     }
     if (!file.isUnchangedSince(getBaseNanos())) {
@@ -94,6 +94,18 @@ final class RecordedInodes {
         && (file.status().device() != stateStatus.device()
             || stateStatus.modifiedNanos() < stateStatus.createdNanos()
             || (!isCurrent(missing.entry().inode()) && isOnOverlay()));
+  }
+
+  /**
+   * A copy of a workspace can write a tracked file after the state, and the move of its directory
+   * changes none of its times.
+   */
+  private boolean mayBeCopiedWithWorkspace(MissingFile missing) {
+    Inode recorded = missing.entry().inode();
+    return missing.removedDirectory() != null
+        && recorded.createdNanos() != 0
+        && !isCurrent(recorded)
+        && !isOnOverlay();
   }
 
   private boolean isOnOverlay() {
