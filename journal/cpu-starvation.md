@@ -36,4 +36,6 @@ waited 5 s for its turn was admitted with nothing left. Garbage collection, Git 
 | `RaftClusterTest` | 500 lands took over 30 s | `Conditions` waits 90 s, as the system tests do |
 | `RegionFaultsTest` | No violation, but 17% of the jobs got a result where 50% must | None: a trace runs in real time, here on 11 nodes. Unconfined at a load of 67 to 99, 94% did |
 
+[A review](refs-and-workspace-check.md) reverted the longer timeouts, except that of `MissedMembershipChangeTest`.
+
 These passed unchanged: `RollingUpgradeTest` (597 s), `RegionMigrationTest`, `RequestMemoryTest`, `HostedMemoryTest`, `OverloadTest`, `DeepPathTest`, `WriteRoundTripsTest`, `SlowDiskTest`, and 18 other classes of `consensus`. Each ran once.

@@ -146,10 +146,25 @@ class MoveOrDeletionTest extends WorkspaceFixture {
   }
 
   /** {@code cp -r} may write the state first, so that every file is newer than it. */
+  private void checkOutCopy() throws Exception {
+    checkOutSources();
+    runSteps("cp -r .piton copy; rm -r .piton; mv copy .piton");
+    runSteps("cp -r src copy; rm -r src; mv copy src");
+  }
+
+  @Test
+  void deletionBesideOutputsLandsInACopiedWorkspace() throws Exception {
+    checkOutCopy();
+    runSteps("mkdir -p out/lib; cksum $F > out/lib/a.py | rm -r src/lib");
+
+    land(createCommit("m"));
+
+    assertThat(readMainFiles()).doesNotContainKey(PATH);
+  }
+
   @Test
   void moveOfADirectoryStopsALandInACopiedWorkspace() throws Exception {
-    checkOutSources();
-    runSteps("cp -r .piton copy; rm -r .piton; mv copy .piton | cp -r src copy; rm -r src; mv copy src");
+    checkOutCopy();
     runSteps("mkdir out; mv src/lib out/old");
 
     assertThatThrownBy(() -> land(createCommit("m"))).hasMessageContaining(PATH);

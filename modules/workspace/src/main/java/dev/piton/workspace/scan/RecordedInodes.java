@@ -73,7 +73,7 @@ final class RecordedInodes {
 
   /** Returns whether the times of {@code file} show that no move has brought it to its path. */
   boolean isCreatedInPlace(SkippedFile file, MissingFile missing) {
-    if (mayBeCopiedByMove(file, missing) || mayBeCopiedWithWorkspace(missing)) {
+    if (mayBeCopiedByMove(file, missing) || mayBeCopiedWithWorkspace(file, missing)) {
       return false;
     }
     if (!file.isUnchangedSince(getBaseNanos())) {
@@ -100,9 +100,10 @@ final class RecordedInodes {
    * A copy of a workspace can write a tracked file after the state, and the move of its directory
    * changes none of its times.
    */
-  private boolean mayBeCopiedWithWorkspace(MissingFile missing) {
+  private boolean mayBeCopiedWithWorkspace(SkippedFile file, MissingFile missing) {
     Inode recorded = missing.entry().inode();
     return missing.removedDirectory() != null
+        && file.status().sizeBytes() == missing.entry().version().sizeBytes()
         && recorded.createdNanos() != 0
         && !isCurrent(recorded)
         && !isOnOverlay();
