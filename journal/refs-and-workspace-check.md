@@ -43,7 +43,7 @@ updated, edited, committed, landed and discarded; on overlayfs and tmpfs, and wi
 | It lands as a deletion: wholly rewritten, after a copy of the workspace, a checkout by 0.6.0 or a move across file systems, before a command saw the new inode at the tracked path | 35 |
 | The same: moved into `.git`, or into a directory that a mount then hides | 36 |
 | The same: `ln a build/x; rm a`, which is also what a build's link looks like | 12, and 1 that cannot link |
-| A deletion lands without a question | @OK@ |
+| A deletion lands without a question | 215 of 216. One asks: an edited file's copy, which a later build left behind |
 
 The second row has no evidence left on disk. Asking for the third would stop every deletion in a workspace that has a mounted cache.
 
@@ -60,10 +60,10 @@ random moment; two of the six workers ran without the daemon and the host, so th
 | Reads of a tip on every tier, against each earlier acknowledgement and read | 5,670, of which 743 by Git | 0 |
 | Three racing creations of one tag, then a read on another node | 207 tags | 0 |
 | `piton verify` afterwards | 3 stores | 0 |
-| Routes from a branch's draft to main, before and after the branch's first land | @ROUTES@ | The first two rows of the fixes |
+| Routes from a branch's draft to main, before and after the branch's first land | 73, twice each | The first two rows of the fixes |
 | Random cherry-picks in both directions, with renames, modes and deletions, against Git | 480: 286 clean, 189 conflicts, 5 empty | 0 |
 | Writes by JSON and Git with four limited scopes | 46 | 0 |
 
-One route is open by design. A Git commit whose parent is on main lands there when it is pushed there, even if an earlier push made a branch's draft of it.
+Two routes are open by design. `rebase --onto branch:OTHER` moves a draft to another branch. A Git commit whose parent is on main lands there when it is pushed there, even if an earlier push made a branch's draft of it.
 
 Not tried: `piton mount` of a branch, a real power failure, and partitions.

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Repository;
 import dev.piton.api.RequestContext;
-import dev.piton.api.Revision;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeDiff;
 import dev.piton.model.TreeValue;
@@ -195,7 +194,8 @@ final class WorkspaceReuse {
               + " has a land that is not settled; piton land settles it, and --clean discards it");
     }
     boolean hasOwnDraft = workspace.hasOwnDraft(state);
-    if (hasOwnDraft && !request.revision().equals(request.revision().pinTo(state.base().changeset()))) {
+    if (hasOwnDraft
+        && !request.revision().equals(request.revision().pinTo(state.base().changeset()))) {
       throw new WorkspaceException(
           directory
               + " holds the work of draft "

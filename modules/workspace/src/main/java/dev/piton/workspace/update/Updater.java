@@ -63,8 +63,7 @@ public final class Updater {
       UnaryOperator<WorkspaceState> finishState) {
     ChangesetId target = request.revision().resolveId(repository);
     boolean keepsBranch =
-        !(request.revision() instanceof Revision.Main
-                || request.revision().findBranch() != null)
+        !(request.revision() instanceof Revision.Main || request.revision().findBranch() != null)
             || Objects.equals(request.revision().findBranch(), state.base().branch());
     if (target.equals(state.base().changeset()) && request.addedPaths().isEmpty() && keepsBranch) {
       return new UpdateResult(state.base(), 0, List.of(), List.of());
