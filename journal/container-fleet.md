@@ -135,3 +135,79 @@ One run at commit `66acf07` degraded one cache of a region. That region's tip ch
 
 - The checkout p99 and the CPU time miss their requirements. The job's process and the kernel alone take 21 ms, so 30 ms needs a host cache that costs a quarter of today's.
 - A blame from another region has a p99 of 185 ms even with no checkout in flight on its host. That is about two round trips; the cause was not examined.
+
+## The figures of 0.2.0
+
+Three runs of 416 s and 224,000 jobs each on 90 hosts, at commit `840e0f6`, with seeds that no tuning had used. The figures are from the half of each run that had default settings.
+No job failed, and the checker, with [clock probes](../docs/simulator-clocks.md#probes), found no violation. This version has not run on 1,000 machines.
+
+- Every read is one `piton` command in [a container of its own](../docs/simulator.md#containers), and writes real files to ext4. A tip checkout has up to 500 files and 5 MB.
+- Hosts have one core, 4 GiB, 22 MiB of cache and no disk cache. Each gets 5 jobs/s, and in a stampede 5 more within one second of every ten.
+  Three further machines bring the merges to 50 a second.
+- Five stores, two central caches and six region caches have 4 cores each. The three regions are 80 ms apart, and a third of the hosts are beside the stores. Region caches start with the tip.
+- The machines are virtual. Their network is a user-space tunnel that adds 2 to 5 ms a hop. Their processors differ by up to a factor of 2, and are shared with other tenants.
+
+### At peak
+
+One central cache, and one cache in each region, send 30 to 60 ms late. Figures are in ms, over 30 s of each run. "Remote" is the two regions away from the stores.
+
+| Request | p50 | p99 (each run) | Maximum | Remote p50; p99 |
+|---|---|---|---|---|
+| Tip checkout | 101 | **204** (208, 219, 189) | 731 | 105; 217 |
+| One file | 98 | 163 (161, 167, 165) | 471 | 103; 171 |
+| Blame | 102 | 170 (163, 178, 166) | 371 | 107; 178 |
+| Land request | 98 | 256 (309, 230, 256) | 1,725 | 102; 309 |
+| Tip checkout in a stampede | 102 | 219 | 532 | |
+| Larger checkout | 104 | 278 | 795 | |
+
+A checkout's tail comes from checkouts that overlap on the host's one core, above all where the hypervisor withholds that core: with default settings, the p99 is 157 ms on the half of the hosts
+with the least steal time, and 354 on the worst eighth. A host had 52% of its objects cached. The stores used about 3 of their 20 cores, and the region caches 3.4 of 24.
+
+| Measure | Value |
+|---|---|
+| Tip checkout in a new host's first 30 s of jobs, p50; p99 | 105; 338 ms (352, 303, 351) |
+| CPU time of a host machine per checkout, other reads included | 44 to 47 ms: the host cache 20, the job's process 16, the tunnel 4 and kernel threads 5. That omits the load generator and the virtual machine's agents |
+
+### By merge rate
+
+Remote regions, with no server delayed: p50; p99 in ms. The first row covers 50 s of each run, and the others 15 s.
+
+| Merges/s | Checkout | One file | Blame |
+|---|---|---|---|
+| 50 | 106; 232 | 103; 162 | 108; 189 |
+| 5 | 101; 239 | 99; 165 | 103; 185 |
+| 0.5 | 101; 201 | 100; 144 | 101; 155 |
+
+### With faults
+
+At 50 merges/s. Each cell has the three runs.
+
+| Fault | Measure | Value |
+|---|---|---|
+| The delayed caches above | Tip checkout p99 from 2 s after the onset, against none | 1.05, 1.07, 0.78 × |
+| A region cache is killed | Tip checkout p99 over 12 s | 245, 200, 192 ms |
+| A follower is killed | The same over 14 s | 217, 229, 184 ms |
+| The leader is killed | The longer [stall](../docs/simulator.md#the-effect-of-a-fault), of reads or of lands | 0.65, 0.78, 0.64 s |
+| The leader is paused | The same | 0.61, 0.60, 1.60 s |
+| A region is cut off for 5 s | From the start of the heal until its median read is within 15% of normal | 2.25, 1.5, 5.5 s |
+
+The network itself took up to 0.7 s to heal. The 1.60 and 5.5 s followed the election of the slow leader.
+
+In one run at commit `66acf07`, one cache of a region was degraded. That region's tip checkout p99 was 174 ms without a fault, 174 with the cache paused, 204 with 1% packet loss,
+238 with a cap of 50 Mbit/s, and 247 with 48 busy loops on its cores.
+
+### An idle host
+
+Each command runs in a new container, alternately with its peer. The figures are medians of 30 on each of 12 hosts, with 317 files that the host has cached, at commit `16ee4d9`.
+
+| Command | ms | Peer | Ratio |
+|---|---|---|---|
+| `piton checkout` by id | 32 (22 to 39) | `tar x` | 1.23 (1.09 to 1.33) |
+| `piton checkout` of main, beside the stores; elsewhere | 38; 99 | `curl \| tar` | 0.46; 0.67 |
+| `piton cat` | 21; 98 | `curl` | 0.58; 0.89 |
+| `piton ls` | 25; 102 | `curl` | 0.72; 0.92 |
+| `piton blame` | 21; 98 | `curl` | 0.62; 0.89 |
+
+### Repeating the runs
+
+They used `scripts/fleet/peak.plan` of that commit, the repository seed 71933, and the trace seeds 93101 to 93103.

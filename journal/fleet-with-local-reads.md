@@ -24,7 +24,7 @@ with 5,574 checkouts for each side. With local reads the p99 was 143 ms against 
 
 ## Three runs on 90 hosts
 
-At `840e0f6`; [performance](../docs/performance.md#real-machines) has the method and each run. Latencies are in ms, with the slow servers.
+At `840e0f6`; [another entry](container-fleet.md#the-figures-of-020) has the method and each run. Latencies are in ms, with the slow servers.
 
 | Measure | Result | Required | Goal |
 |---|---|---|---|

@@ -7,3 +7,90 @@ One machine shares its page cache, its disk and its cores among all tiers, and i
 1. On 30 hosts: what does a one-core host spend on a job when it holds a fifth of the tip, and do stores in three regions keep a read of main at one round trip on real TCP?
 2. On the same: can a host run its share of the large jobs at all, and what do they do to the small ones?
 3. On 1,000 machines: at the full fan-out, is the limit the hosts' core, the region caches' cores, their disks, or a few slow machines?
+
+## The run on 500 machines
+
+**1,000 machines were refused: 500 was the most available.** So there were 474 one-core hosts at the full load per host, three more that brought the merges to 50 a second, and all 126 server cores.
+The shared caches thus had half of the target's load. One run at `19ae0f7b`, of 400 s and 1,036,834 jobs, on 300,000 files with a new trace seed. [Performance](../docs/performance.md#real-machines) has the setup.
+The machines' SHA-256 rates differed by a factor of 2, and their network is a user-space tunnel that adds at least 2 ms a hop.
+
+A job's time runs from when it was due. The limit of a read of main is the 80 ms between regions and three hops; a small job's files overlap with it.
+A large job's limit is `tar x` of its selection and the same reading, on the same machine when idle, and that read of main.
+
+| Phase | Limit | Half done | 90% | 99% | Last | Why the last were last |
+|---|---|---|---|---|---|---|
+| Small checkout, alone, ms | 86 | 105 | 129 | 194 | 796 | The host's core: they computed or waited for it for 141 ms, against 31. 40% were on 5% of the hosts |
+| One file, alone, ms | 86 | 102 | 121 | 165 | 673 | The read of main: 161 ms against 89, on all hosts alike |
+| Land request, alone, ms, at the host | 166 from another region | 184 | 225 | 363 | 814 | Upstream: 425 ms against 160 |
+| Small checkout, with four slow servers, ms | 86 | 106 | 139 | 239 | 956 | Not separated; the period includes the onset |
+| Small checkout, beside large jobs, ms | 86 | 124 | 406 | 1,715 | 374 of 175,324 failed | More work: their hosts were 84% busy against 68, and 55% were on 5% of the hosts. They waited 1,075 ms for the core, 603 for upstream data and 556 for admission |
+| Large checkout, read whole, s | 0.53 | 2.5 | 12.9 | 124 | 26 of 2,707 failed | Size, 571 MB against 85, on hosts that were 88% busy. The 99% is that of [replaced hosts](#hard-cases) |
+| Mount, read whole, s | 0.54 | 3.6 | 28 | 237 | 28 of 2,841 failed | Not timed inside; the same hosts |
+| Mount, a tenth read, s | 0.49 | 2.0 | 14 | 96 | 44 of 5,540 failed | The same |
+| Mount without paths, each read naming the next, s | 0.45 | 2.9 | 18 | 140 | 51 of 5,563 failed | The same |
+| Stampede of 10,000 files on every host, s | About 0.5 | 1.5 | 2.5 | 5.5 | 83; 1 of 948 failed | Hosts that were still 98% busy with the backlog of the large jobs |
+| 12 new region caches load the tip of 2 GB, s | Not counted | 39 | 48 | | 50 | Not measured. Their central caches were loading it too, until 27 to 42 s |
+| A host's warm-up, s | None is needed | 8.7 | 12 | | 17 | Not measured |
+
+Up to the 90%, a request's mean time in its host cache, in ms:
+
+| | Admission | Read of main | Other upstream data | The job's process | Computing, disk, or waiting for the core |
+|---|---|---|---|---|---|
+| Small checkout, alone | 0 | 51 | 7 | 7 | 31 |
+| Beside large jobs | 0 | 33 | 13 | 23 | 55 |
+| Checkout of over 5 MB | 125 | 0 | 50 | 553 | 1,789 |
+
+The machines, in percent of their cores, from `/proc`. "Sending" is the tunnel's process; the node's TLS counts as computing.
+
+| | Computing: user; kernel | Of that: the node; jobs; simulator; sending | Waiting for the disk | Withheld by the hypervisor | Idle | Busy: p50; p90; last | MB/s sent; read from disk |
+|---|---|---|---|---|---|---|---|
+| Hosts, small jobs | 11; 13 | 9; 6; 7; 1 | 1 | 2 | 73 | 24; 30; 39 | 0; 0 |
+| **Hosts, with large jobs** | 30; 38 | 29; 23; 7; 2 | 3 | 3 | 26 | **68; 92; 97** | 0; 0.3 |
+| Region caches, small jobs | 13; 11 | 16; 0; 0; 3 | 0 | 12 | 65 | 25; 30; 31 | 29; 1 |
+| Region caches, with large jobs | 22; 18 | 29; 0; 0; 5 | 0 | 9 | 51 | 51; 57; 62 | 93; 53 |
+| Central caches | 21; 14 | 26; 0; 0; 5 | 0 | 4 | 62 | 37; 50; 50 | 7; 0.5 |
+| Stores | 23; 17 | 29; 0; 0; 7 | 0 | 4 | 56 | 39; 57; 57 | 3; 0.6 |
+
+**Small jobs mostly wait, for the speed of light, and are within 1.2 times the limit at the median and 2.3 at p99. With large jobs the hosts are busy, so each needs less to do.**
+Large jobs are at 4 to 7 times their limit, most of it queueing for one core that is two thirds used on average, with sizes that span a factor of 30.
+
+### Hard cases
+
+- **Region caches are next.** They were half busy at half the load. With one more of each region's four killed, so that a healthy one had 79 hosts, the busiest reached 66%, and hosts' waits for upstream data grew from 13 to 17 ms.
+  The target gives a healthy one 108 hosts. That was not run.
+- **Replaced hosts.** The simulator replaces a host only after it has verified that host's earlier jobs, at the lowest priority. On a busy host that took up to 145 s, and the jobs that were due meanwhile then reached the empty host at once.
+  Checkouts that began before their host's first had ended took 14 s at the median, and 38% were refused or timed out. The wait is the simulator's; the collapse of a cold host under such a burst is the product's. In a new host's first 30 s, the median was 128 ms and 10% failed.
+- **The leader's region was cut off for 10 s.** Another store led about 1.5 s after the first reads stalled, and the median land took 1.5, 0.7 and 0.3 s in the first three seconds. The cut reached the machines gradually, which let the leader hand over,
+  so this is not the worst case. After the heal, lands took 0.7 to 1.7 s for five seconds; the cause is unknown.
+
+### The check
+
+Durability, linear history, exact content and monotonic main held. **The run still failed its check:** 2,539 jobs have no recorded outcome, which breaks `explicit-failure`.
+Four hosts were late by two minutes. Their logs show a status for the commands up to the trace's end, and then an idle node beside a simulator that was still hashing and deleting files, so the likely cause is the simulator's timeout.
+It should time a job's end and its inspection apart, which is not done yet. Those jobs' content is unchecked. Another 3,571 jobs got an explicit error: 1,893 from a host's full queue, 1,113 for want of main, as in the region that was cut off,
+and 316 from the simulator's limit of 16 large jobs on a host.
+
+Two of about 620 warm-ups logged a `NullPointerException` in `SampleRepository`, which serves no job.
+
+## Rehearsals
+
+| Hosts | Code | Small checkout p99, alone, ms | Beside large jobs: p50; p99 | Large job's median, s | Hosts busy, % | Region caches' cores, and busy % |
+|---|---|---|---|---|---|---|
+| 30 | Before | 295 | 283; 1,935 | 10.3 | 83 | 12; 63 |
+| 60 | With [fewer layers in mounts](mounts-under-churn.md) | | 184; 4% refused by the simulator | 3.6 | 67 | 12; 76 |
+| 60 | The same, with three priorities of mounts | 369, half of the time with 1% loss between regions | 161; 3,381 | 3.6 | 66 | 12; 77 |
+| 474 | `19ae0f7b` | 194 | 124; 1,715 | 2.6 | 68 | 84; 51 |
+
+The first row's check lacked 6 of 50 histories, and the second 1 of 80. With 1% loss, a read of main went from 105 to 107 ms at the median, and a land's p99 from 340 to 399.
+
+The rehearsals found that a land of 5,000 files made small fetches wait for over a second in a region's admission, that tip loads crossed regions when the near caches were busy, and that a slow mount helper was reported as a permanent error.
+
+**Wrong guesses.** That bytes would limit the hosts: they received 2.3 MB/s. That the region caches' disks would: they never waited for them.
+
+## What stands in the way
+
+- A host spends 38% of its core in the kernel, on creating and deleting files and on lookups through overlayfs and FUSE, and 29% in a JVM whose profile is flat. The full compiler [did not help](mounts-under-churn.md#what-failed).
+  The next gain needs fewer operations: a second FUSE request for the end of each listing, a hash on arrival and again on each read, and one request for each file that is read.
+- The simulator takes 7% of each host, and its deletions are charged to no job.
+- Nothing moves a job from a busy host. The slowest 1% sit on a few hosts, and only the CI system's scheduler could spread them.
+- Each store spends over a core at 50 lands a second, and the first rehearsal put half of its Java time in deriving blame, which decoded a large changeset's whole file list for each file.
