@@ -23,7 +23,7 @@ In all: 13,327 lands, 6,243 drafts, 812 lands on branches, and 67,004 files read
 | A store recovers from a damaged pack | Flipped bits in a pack and in an index, a truncation, and a deletion of each | 5 of 5 |
 | | One bit in a different frame on each store, found by the scrub | The witnesses repaired it; main stopped for about 17 s |
 | A kill during eviction or archiving loses nothing | 7 kills, 2 on MinIO and 4 of the archiving leader: linked, confirming, dropped. Two stores were also wiped | Holds |
-| No tip needs the bucket | The directory removed, or MinIO paused, and the leader restarted | 75 of 75 archives of main and branches. Lands that named evicted blobs waited |
+| No tip needs the bucket | The directory removed, or MinIO paused, and the leader restarted | 75 of 75 archives of main and branches. Lands went on at about half the rate or less; by the code, those that name an evicted blob wait |
 | A wrong bucket gives a 503 | Every file flipped, truncated, then deleted | 343 × 503, and 1,374 right reads |
 | A disaster loses at most 2 s | All stores killed under load, and their disks deleted | 9 lands of the last 0.19 s with a directory; 9 of 0.17 s with MinIO |
 | A restore reaches any sequence | `--to-sequence` 150 back, with evicted packs; then 1,155 lands and an eviction | Holds, with `--history` |
