@@ -1,6 +1,6 @@
 # An independent check of changed tests, deletions and release branches
 
-By a model that wrote none of the code, on one machine at a load average of 40 to 90, with 3 stores, a central cache, a region cache and 2 hosts.
+By a model that wrote none of the code, on one machine at a load average of 40 to 180, with 3 stores, a central cache, a region cache and 2 hosts.
 
 ## Changes to existing tests since 0.6.0
 
@@ -65,5 +65,8 @@ random moment; two of the six workers ran without the daemon and the host, so th
 | Writes by JSON and Git with four limited scopes | 46 | 0 |
 
 Two routes are open by design. `rebase --onto branch:OTHER` moves a draft to another branch. A Git commit whose parent is on main lands there when it is pushed there, even if an earlier push made a branch's draft of it.
+
+A full clone became slow once the checks had left 3,000 entries in the root and 8,400 changesets: over 40 s through a host of 256 MiB at a load of 100, with no output from Git meanwhile.
+The host was loading the trees' id lists. It was not profiled.
 
 Not tried: `piton mount` of a branch, a real power failure, and partitions.
