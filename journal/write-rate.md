@@ -63,3 +63,16 @@ The slowest run of 0.6.0 waited 119 s for its virtual processors. The medians of
 - 256 writers in a closed loop wait 23 ms for a land and 36 ms for a draft, so latency bounds these rates. Whether more writers raise the rate of drafts was not measured.
 - The Git ids of drafts take about 400 µs each, on one thread. Above 2,500 drafts a second they fall behind. A fetch of a draft derives it on demand, but a push must prove that its commits are new, and is refused until they catch up.
 - Skipped trees are recorded at roughly a tenth of the burst's rate. Until then, a request by SHA-1 for a tree below a root can be refused by a store that has not served its parent. At first that held for roots too, and a clone with `--filter=tree:0` failed during a burst; a root's record was added after the figures above.
+
+## On separate machines
+
+On one machine the stores and the writers share 32 cores and one disk. The question for separate machines: what do five stores of 8 cores sustain, and is the leader's processor the limit?
+
+One run at `19ae0f7b`, without delay between the stores and without other reads: 4,000 writers on four machines, for 90 s from cold JVMs. All 565,806 lands were checked.
+
+| Lands/s | p50, ms | p99 | Longest gap | The leader's cores | The followers' |
+|---|---|---|---|---|---|
+| 5,996; about 6,600 in the best minute | 632 | 1,950 | 1,013 | 91% busy | 53 to 71% busy; the hypervisor withheld up to 38% |
+
+The leader's processor is the limit, at about 1.1 ms a land. **Git ids ended 165,000 changesets behind,** although they keep up on the 32-core machine, and blame 505,000.
+At `2244c3f`, 1,024 writers made 7,321 lands a second with five such stores, and 6,694 with three; with the leader killed, 5,635 and a gap of 600 ms. Machines differ too much between runs to call that a regression.
