@@ -829,7 +829,7 @@ components:
         application/octet-stream: {}
     NotModified: {description: If-None-Match names the ETag.}
     Error:
-      description: 400, 401, 403, 404, 409, 413, 416, 429 or 503.
+      description: 400, 401, 403, 404, 409, 410, 413, 416, 429 or 503.
       content:
         application/json:
           schema: {$ref: '#/components/schemas/Error'}

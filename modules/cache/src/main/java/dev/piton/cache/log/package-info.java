@@ -1,5 +1,5 @@
 /**
- * A cache's disk: append-only segments of frames, and their index. See docs/storage.md and
+ * A cache's disk: append-only segments of frames, and their index. See docs/caches.md and
  * journal/cache-storage.md.
  */
 package dev.piton.cache.log;
