@@ -33,3 +33,29 @@ now recorded before each new base, which costs `update` a scan. It also landed a
 **Later** the index did get [each file's inode](recorded-inodes.md), since times and content lost a rewritten file and asked beside many outputs.
 
 **Tests.** `MissingFilesTest`, `GitAgreementPropertyTest`, `MaskedWorkspaceTest`.
+
+## Links, metadata directories and lost inodes (W55)
+
+[A check](refs-and-workspace-check.md#moves-and-deletions) found three kinds of move that still landed as deletions. `MoveOrDeletionTest` has 12 new moves, of which 11 landed before and none does now,
+and 7 new deletions, which land before and after. The check's 738 cases were not run again.
+
+**`ln a out/x; rm a`: fixed unless a build explains the link.** The times showed that the link preceded the removal, and that alone counted as a build's. It is equally true of a move in two steps.
+Such a link is now an output only if a source that remains, in a directory above the missing file, is linked into the same skipped entry under any name, or if it has the source's name beside outputs of the source's siblings.
+The cost: a deletion asks if the file's link is the only sign of a build. `MissingFilesTest` already expected that, and passed only because its link and removal were within 10 ms.
+
+**A move into `.git`: fixed.** The scan never entered it. `MetadataFiles` now does while a file is missing, as it does `.hg`, `.jj` and `.svn` in a skipped directory, at one `statx` for each file there (not timed).
+Only the inode counts, or equal content in a file that was not created in place: names such as `config` and `index` say nothing, and Git rewrites them all the time. No `RepositoryPath` can hold `.git`,
+so the target is the nested repository's root, or `.git` for the workspace's own. `.piton` is not searched, since Piton itself keeps replaced and discarded files there.
+
+**What the recorded facts cannot decide.** Each move below leaves the same observable state as the ordinary deletion beside it, so a rule that stops one stops both.
+
+| Move | Deletion with the same state | Evidence considered |
+|---|---|---|
+| `ln a out/a; rm a`, beside a build's links or outputs | The build ran that `ln`, and the user the `rm` | The system calls are the same |
+| `mv a cache/; mount -t tmpfs x cache` | `rm a`, and then a sandbox starts with a new `cache` | The covered directory cannot be read without the right to mount. A mount that is newer than the removal is the normal case where each command gets its own sandbox, and a bind mount has no birth time |
+| `mv a x.log` and a rewrite, in a copied workspace | `rm a`, and a build rewrites an `x.log` that was copied too | The index has the original's inodes, and the copy gave both files a new inode and birth time |
+| The same after a checkout by 0.6.0 | `rm a`, and a build rewrites an older output | That index has only a hash of the inode with the size and times, which the rewrite has changed |
+| The same across file systems | `rm a`, and a build writes a new file on the volume | `mv` is a copy and an unlink there, and the rewrite replaces the preserved modification time |
+
+A file that is older than its directory was renamed into it, but so is an output that a build stages and then publishes; that does not show its origin either.
+Any command that scans the copied or old workspace before the move records the inodes, and closes the third and fourth rows.

@@ -35,6 +35,7 @@ directory bounds the removal's time from above, and is that time unless somethin
 | Any other, whatever its name | Possibly the file: the commit stops |
 
 A hard link has the inode itself. It is an output if a relative is still linked, or if it changed with the source's directory and its own directories did not, as an unlink does and a rename cannot.
+The second case [now needs another sign of a build](missing-files.md#links-metadata-directories-and-lost-inodes-w55).
 
 **Rejected.** The fourth row for a file of the same name too. It would end the question beside a build's only output, but `mv a build/; sed -i build/a; rm scratch` would lose `a`.
 

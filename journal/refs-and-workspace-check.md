@@ -46,6 +46,7 @@ updated, edited, committed, landed and discarded; on overlayfs and tmpfs, and wi
 | A deletion lands without a question | 215 of 216. One asks: an edited file's copy, which a later build left behind |
 
 The second row has no evidence left on disk. Asking for the third would stop every deletion in a workspace that has a mounted cache.
+Moves into `.git` and most links [were fixed afterwards](missing-files.md#links-metadata-directories-and-lost-inodes-w55).
 
 ## Kills
 

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -168,6 +169,102 @@ class MoveOrDeletionTest extends WorkspaceFixture {
     runSteps("mkdir out; mv src/lib out/old");
 
     assertThatThrownBy(() -> land(createCommit("m"))).hasMessageContaining(PATH);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ln $F notes.log | rm $F",
+        "ln $F src/lib/notes.log | rm $F",
+        "mkdir out; ln $F out/a.py | rm $F",
+        "cp -r src out; ln $F out/lib/x | rm $F",
+        "mkdir out; ln $F out/x | seq 500 > out/x | rm $F"
+      })
+  void linkAndRemovalStopsALand(String script) throws Exception {
+    checkOutSources();
+    runSteps(script);
+
+    assertThatThrownBy(() -> land(createCommit("m"))).hasMessageContaining(PATH);
+    assertThat(readMainFiles()).containsKey(PATH);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "out/1/x, mkdir -p out/1 out/2; ln src/lib/b.py out/2/y",
+    "out/a.py, mkdir out; ln src/main.py out/main.py",
+    "x.log, ln src/lib/b.py y.log",
+    "out/a.py, mkdir out; cksum src/lib/b.py > out/b.o"
+  })
+  void deletionBesideLinksOfAnotherLayoutLands(String link, String build) throws Exception {
+    checkOutSources();
+    runSteps(build + "; ln $F " + link);
+    // A preemption can separate the two change times that one unlink sets.
+    runSteps(
+        """
+        read_change_time() { date -d "$(stat -c %z $1)" +%s%N; }
+        until rm $F; test $(($(read_change_time $L) - $(read_change_time src/lib))) -le 10000000
+        do ln $L $F; done
+        """
+            .replace("$L", link));
+
+    land(createCommit("m"));
+
+    assertThat(readMainFiles()).doesNotContainKey(PATH);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "mkdir .git; mv $F .git/x | seq 500 > .git/x, .git",
+    "mkdir -p .git/info; mv src/lib .git/info, .git",
+    "mkdir .git; ln $F .git/x | rm $F, .git",
+    "mkdir -p src/clone/.git; mv $F src/clone/.git, src/clone",
+    "mkdir -p out/clone/.git; mv $F out/clone/.git, out/clone",
+    "mkdir -p out/clone/.hg; mv $F out/clone/.hg, out/clone"
+  })
+  void moveIntoRepositoryMetadataStopsALand(String script, String target) throws Exception {
+    checkOutSources();
+    runSteps(script);
+    listChanges();
+    updateToUnrelatedChange();
+
+    assertThatThrownBy(() -> land(createCommit("m")))
+        .hasMessageContainingAll(PATH, "moved to \"" + target + "\"");
+    assertThat(readMainFiles()).containsKey(PATH);
+  }
+
+  @Test
+  void moveIntoGitDirectoryStopsALandInACopiedWorkspace() throws Exception {
+    checkOutCopy();
+    runSteps("mkdir .git; mv $F .git/x");
+
+    assertThatThrownBy(() -> land(createCommit("m"))).hasMessageContainingAll(PATH, ".git");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "mkdir -p .git/hooks; cp $F .git/hooks | rm $F",
+        "mkdir .git; rm $F; seq 500 > .git/index"
+      })
+  void deletionBesideAGitDirectoryLands(String script) throws Exception {
+    checkOutSources();
+    runSteps(script);
+
+    land(createCommit("m"));
+
+    assertThat(readMainFiles()).doesNotContainKey(PATH);
+  }
+
+  @Test
+  void deletionLandsOnceTheFileInAGitDirectoryIsRemoved() throws Exception {
+    checkOutSources();
+    runSteps("mkdir .git; mv $F .git/x");
+    listChanges();
+    runSteps("rm .git/x");
+
+    land(createCommit("m"));
+
+    assertThat(readMainFiles()).doesNotContainKey(PATH);
   }
 
   static List<Arguments> listDeletions() {

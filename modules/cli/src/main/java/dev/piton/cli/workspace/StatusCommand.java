@@ -50,7 +50,7 @@ public final class StatusCommand implements Subcommand {
       @Nullable String oldMode,
       @Nullable RepositoryPath from) {}
 
-  record Move(RepositoryPath from, RepositoryPath to) {}
+  record Move(RepositoryPath from, String to) {}
 
   record Report(
       ChangesetId changeset,
@@ -92,7 +92,9 @@ public final class StatusCommand implements Subcommand {
                   listFiles(status),
                   status.unresolvedPaths(),
                   status.uncertainMoves().entrySet().stream()
-                      .map(move -> new Move(move.getKey(), move.getValue()))
+                      .map(move ->
+                          new Move(
+                              move.getKey(), WorkspaceStatus.formatMoveTarget(move.getValue())))
                       .toList(),
                   List.copyOf(status.masks().keySet()),
                   status.scan().outsidePaths(),

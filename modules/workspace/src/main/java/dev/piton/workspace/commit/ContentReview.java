@@ -53,7 +53,8 @@ final class ContentReview {
                 + " or name both paths. To commit their deletion alone, pass --resolved")
             .formatted(
                 WorkspaceException.describePaths(moves.keySet()),
-                WorkspaceException.describePaths(moves.values())));
+                WorkspaceException.describePaths(
+                    moves.values().stream().map(WorkspaceStatus::formatMoveTarget).toList())));
   }
 
   /** Throws if Git would convert one of {@code changes}, and the user has not confirmed it. */

@@ -5,6 +5,7 @@ import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.DirectoryCursor;
 import dev.piton.workspace.files.FileStatus;
+import dev.piton.workspace.state.Inode;
 import dev.piton.workspace.state.Layout;
 import java.time.Duration;
 import java.util.Collection;
@@ -42,6 +43,8 @@ final class BuildOutputs {
   private final PathSelection skipped;
   private final Map<RepositoryPath, Listing> listings = new HashMap<>();
   private final Map<List<RepositoryPath>, Outputs> outputsByDirectories = new HashMap<>();
+  private final Map<List<RepositoryPath>, Boolean> linksByDirectories = new HashMap<>();
+  private final Map<RepositoryPath, Set<Inode>> inodesByScope = new HashMap<>();
   private final Map<RepositoryPath, Long> lastEntryTimes = new HashMap<>();
   private final Map<RepositoryPath, Long> removalCounts;
 
@@ -57,7 +60,8 @@ final class BuildOutputs {
   }
 
   /**
-   * {@code file} has the inode of {@code missing}. Returns whether it had it before the removal.
+   * {@code file} has the inode of {@code missing}. Returns whether a build linked it. A link that
+   * nothing else attributes to a build may be the first half of a move.
    */
   boolean isHardLink(SkippedFile file, MissingFile missing) {
     // An unlink changes the inode and the source's directory; a rename also the destination's.
@@ -65,7 +69,56 @@ final class BuildOutputs {
     return hasLinkedRelative(file.path(), missing.path())
         || (Math.abs(changedNanos - missing.removalNanos()) <= CLOCK_TICK_NANOS
             && Math.max(file.ancestorsChangedNanos(), file.status().modifiedNanos())
-                < changedNanos - CLOCK_TICK_NANOS);
+                < changedNanos - CLOCK_TICK_NANOS
+            && ((missing.hasNameOf(file)
+                    && !findSiblingOutputs(file, missing).stemsByChangeTime().isEmpty())
+                || hasLinkedSource(file, missing)));
+  }
+
+  /**
+   * Returns whether a source that remains in a directory above {@code missing} has a link, of any
+   * name, among the skipped files near {@code file}.
+   */
+  private boolean hasLinkedSource(SkippedFile file, MissingFile missing) {
+    RepositoryPath scope =
+        file.path().equals(file.entry()) ? file.path().getParent() : file.entry();
+    for (RepositoryPath path = missing.getRemovedPath(); !path.isRoot(); path = path.getParent()) {
+      if (linksByDirectories.computeIfAbsent(
+          List.of(path.getParent(), scope), pair -> hasLinkWithin(pair.getFirst(), scope))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean hasLinkWithin(RepositoryPath source, RepositoryPath scope) {
+    Set<Inode> inodes = inodesByScope.computeIfAbsent(scope, this::collectSkippedInodes);
+    return listDirectory(source).children().entrySet().stream()
+        .anyMatch(child ->
+            inodes.contains(Inode.of(child.getValue()))
+                && !skipped.contains(source.resolve(child.getKey())));
+  }
+
+  /** Covers the whole of {@code scope} if it is skipped, and otherwise its skipped children. */
+  private Set<Inode> collectSkippedInodes(RepositoryPath scope) {
+    Set<Inode> inodes = new HashSet<>();
+    if (skipped.contains(scope)) {
+      SkippedFile.visitFiles(
+          root,
+          List.of(scope),
+          SkippedFile.Reason.IGNORED,
+          file -> inodes.add(Inode.of(file.status())),
+          (_, _) -> {});
+    } else {
+      listDirectory(scope)
+          .children()
+          .forEach((name, status) -> {
+            if (skipped.contains(scope.resolve(name))) {
+              inodes.add(Inode.of(status));
+            }
+          });
+    }
+    return inodes;
   }
 
   private boolean hasLinkedRelative(RepositoryPath target, RepositoryPath source) {

@@ -94,7 +94,7 @@ public final class MissingFiles implements AutoCloseable {
     entries.put(Reason.UNSELECTED, unselectedPaths);
     entries.put(Reason.EXCLUDED, new ArrayList<>(scan.outsidePaths()));
     requireNonNull(entries.get(Reason.EXCLUDED)).addAll(scan.exposedPaths());
-    if (entries.values().stream().allMatch(List::isEmpty)) {
+    if (entries.values().stream().allMatch(List::isEmpty) && scan.gitParents().isEmpty()) {
       return targets;
     }
     collectMissingFiles(selected, renameSources);
@@ -114,12 +114,17 @@ public final class MissingFiles implements AutoCloseable {
       RecordedInodes inodes = new RecordedInodes(workspace);
       BuildOutputs outputs =
           new BuildOutputs(workspace.getRoot(), scan.skippedPaths(), missingFiles.values());
+      MetadataFiles metadata =
+          new MetadataFiles(workspace.getRoot(), inodes, missingByInode, missingBySize, targets);
+      scan.gitParents().forEach(parent -> metadata.addDirectory(parent, ".git"));
       entries.forEach((reason, paths) ->
           SkippedFile.visitFiles(
               workspace.getRoot(),
               paths,
               reason,
-              file -> new Candidate(file, inodes, outputs).matchMissingFiles()));
+              file -> new Candidate(file, inodes, outputs).matchMissingFiles(),
+              metadata::addDirectory));
+      metadata.matchMissingFiles();
     }
     return targets;
   }
@@ -147,7 +152,12 @@ public final class MissingFiles implements AutoCloseable {
   public static void writeMoves(
       LockedWorkspace workspace, Map<RepositoryPath, RepositoryPath> moves) {
     List<RepositoryPath> pairs = new ArrayList<>();
-    moves.forEach((from, to) -> pairs.addAll(List.of(from, to)));
+    moves.forEach((from, to) -> {
+      // The root stands for its .git, and would outlast the file there.
+      if (!to.isRoot()) {
+        pairs.addAll(List.of(from, to));
+      }
+    });
     if (!pairs.equals(PathMarks.POSSIBLE_MOVES.readPaths(workspace))) {
       PathMarks.POSSIBLE_MOVES.writePaths(workspace, pairs);
     }

@@ -15,6 +15,7 @@ import java.util.List;
  *     out
  * @param exposedEntries every scanned entry with that mark, including directories and added files
  * @param skippedPaths the outermost untracked entries that are ignored or in a nested repository
+ * @param gitParents the scanned directories that have a child {@code .git}
  */
 public record ScanResult(
     List<LocalChange> changes,
@@ -23,7 +24,8 @@ public record ScanResult(
     List<String> unsupportedPaths,
     List<RepositoryPath> exposedPaths,
     List<ExposedEntry> exposedEntries,
-    List<RepositoryPath> skippedPaths) {
+    List<RepositoryPath> skippedPaths,
+    List<RepositoryPath> gitParents) {
   public ScanResult withChanges(List<LocalChange> newChanges) {
     return new ScanResult(
         newChanges,
@@ -32,7 +34,8 @@ public record ScanResult(
         unsupportedPaths,
         exposedPaths,
         exposedEntries,
-        skippedPaths);
+        skippedPaths,
+        gitParents);
   }
 
   /** Returns the part of this result at or below {@code paths}. */
@@ -51,6 +54,7 @@ public record ScanResult(
             .toList(),
         exposedPaths.stream().filter(selection::contains).toList(),
         exposedEntries.stream().filter(entry -> selection.contains(entry.path())).toList(),
-        skippedPaths.stream().filter(selection::contains).toList());
+        skippedPaths.stream().filter(selection::contains).toList(),
+        gitParents.stream().filter(selection::contains).toList());
   }
 }

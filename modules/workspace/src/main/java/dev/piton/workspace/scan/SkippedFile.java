@@ -13,6 +13,7 @@ import dev.piton.workspace.state.Layout;
 import dev.piton.workspace.state.WorkspaceException;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -42,14 +43,21 @@ record SkippedFile(
     UNSELECTED
   }
 
-  /** Passes each skipped file at or below {@code entries}. */
+  /**
+   * Passes each skipped file at or below {@code entries} to {@code visitor}, except those in
+   * another tool's metadata directory, whose parent and name {@code metadataVisitor} receives.
+   */
   static void visitFiles(
-      Directory root, List<RepositoryPath> entries, Reason reason, Consumer<SkippedFile> visitor) {
+      Directory root,
+      List<RepositoryPath> entries,
+      Reason reason,
+      Consumer<SkippedFile> visitor,
+      BiConsumer<RepositoryPath, String> metadataVisitor) {
     try (DirectoryCursor cursor = new DirectoryCursor(root)) {
       for (RepositoryPath entry : entries) {
         Directory parent = cursor.findParent(entry);
         if (parent != null) {
-          visitChild(parent, parent.getStatus(), 0, entry, entry, reason, visitor);
+          visitChild(parent, parent.getStatus(), 0, entry, entry, reason, visitor, metadataVisitor);
         }
       }
     }
@@ -62,7 +70,8 @@ record SkippedFile(
       RepositoryPath path,
       RepositoryPath entry,
       Reason reason,
-      Consumer<SkippedFile> visitor) {
+      Consumer<SkippedFile> visitor,
+      BiConsumer<RepositoryPath, String> metadataVisitor) {
     FileStatus status = parent.findStatus(path.getName());
     if (status == null || status.getFileMode() == null) {
       return;
@@ -91,7 +100,10 @@ record SkippedFile(
               child,
               entry,
               reason,
-              visitor);
+              visitor,
+              metadataVisitor);
+        } else if (Layout.isRepositoryMetadata(name) && !name.equals(Layout.METADATA)) {
+          metadataVisitor.accept(path, name);
         }
       }
     } catch (SystemCallException e) {

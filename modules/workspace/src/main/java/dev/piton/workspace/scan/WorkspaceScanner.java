@@ -89,6 +89,7 @@ public final class WorkspaceScanner {
             new ArrayList<>(),
             new ArrayList<>(),
             exposed.getEntries(),
+            new ArrayList<>(),
             new ArrayList<>());
     this.forcesDirectories = forcesDirectories;
     this.scanned = scanned;
@@ -288,6 +289,9 @@ public final class WorkspaceScanner {
   private void scanUntracked(Scope scope, String name) {
     FileStatus status = scope.directory.findStatus(name);
     if (status == null || isMetadata(name)) {
+      if (name.equals(".git")) {
+        result.gitParents().add(scope.path);
+      }
       return;
     }
     RepositoryPath path = Layout.resolveIfLegal(scope.path, name);

@@ -13,7 +13,9 @@ import java.util.stream.Collectors;
  *
  * @param renameSources the deletion from which each renamed file derives, by its new path
  * @param unresolvedPaths the changes that need review before they are committed
- * @param uncertainMoves the file that a commit leaves out and a deleted one may be, by deleted path
+ * @param uncertainMoves the file that a commit leaves out and a deleted one may be, by deleted
+ *     path. For a file in a repository's metadata, which has no legal path, it is that repository's
+ *     root
  * @param masks what covers each masked file of the workspace, none of which is among the changes
  * @param missingAttributeFiles the tracked {@code .gitattributes} files that are deleted or masked
  */
@@ -30,6 +32,11 @@ public record WorkspaceStatus(
       Map<RepositoryPath, LocalChange> renameSources,
       List<RepositoryPath> unresolvedPaths) {
     this(scan, renameSources, unresolvedPaths, Map.of(), Map.of(), Set.of());
+  }
+
+  /** Returns a value of {@code uncertainMoves} as users see it. */
+  public static String formatMoveTarget(RepositoryPath target) {
+    return target.isRoot() ? ".git" : target.toString();
   }
 
   /** Gives each renamed file its source's executable bit, if the file system stores none. */
