@@ -20,3 +20,6 @@ in the repeated run refuted that.
 ## Cost
 
 A store that starts while a peer is unresponsive opens 250 ms later.
+
+Under a full test run's load, `piton store handover store-0` once exited 1 with the same message, right after three stores had started. Its logs were not kept; the short run time suggests that another store won the election.
+Such a failure was final, although a repetition would succeed. A transfer that fails after the term has risen is now `UNAVAILABLE`, which the client repeats. No test reproduces it.

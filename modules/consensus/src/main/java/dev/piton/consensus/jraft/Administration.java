@@ -73,6 +73,7 @@ final class Administration {
           }
           String successorId = selectSuccessor(targetId);
           long startNanos = System.nanoTime();
+          long startTerm = raftNode.getTerm();
           int attemptCount = 0;
           // The successor loses its election if a store that starts meanwhile has fenced it.
           do {
@@ -86,8 +87,10 @@ final class Administration {
               && isReachable(successorId));
           if (!hasSuccessor()
               || (targetId != null && !raftNode.getLeaderId().equals(Optional.of(targetId)))) {
+            // A successor that lost an election can win the next.
             throw new ConsensusException(
-                Reason.INVALID_REQUEST, "nodeId=" + successorId + " did not take over leadership");
+                raftNode.getTerm() > startTerm ? Reason.UNAVAILABLE : Reason.INVALID_REQUEST,
+                "nodeId=" + successorId + " did not take over leadership");
           }
         });
   }

@@ -86,6 +86,10 @@ final class RaftNode implements GatedReplica {
     return true;
   }
 
+  long getTerm() {
+    return storage.term.getTerm();
+  }
+
   RaftTermStorage createTermStorage() {
     return new RaftTermStorage(storage.term, () -> isInitialized);
   }
