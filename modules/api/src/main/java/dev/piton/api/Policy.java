@@ -95,6 +95,28 @@ public record Policy(
     return new Policy(version + 1, revocations, rules, newRedactions);
   }
 
+  /**
+   * Adds the revocations and redactions of another history's policy. Without new ones it returns
+   * this.
+   *
+   * @param isLater whether {@code other} began from this history, so that the rules which it has
+   *     removed or changed are dropped too
+   */
+  public Policy withDenialsOf(Policy other, boolean isLater) {
+    Revocations newRevocations = revocations.addAll(other.revocations);
+    Redactions newRedactions = redactions.addAll(other.redactions);
+    List<TrustRule> newRules =
+        rules.stream()
+            .filter(rule ->
+                !isLater
+                    || !other.hasDroppedRule(
+                        new TokenInfo.RuleVersion(rule.name(), rule.version())))
+            .toList();
+    return equals(new Policy(version, newRevocations, newRules, newRedactions))
+        ? this
+        : new Policy(Math.max(version, other.version) + 1, newRevocations, newRules, newRedactions);
+  }
+
   /** Replaces a rule of the same name, whose tokens stay valid only if just its keys differ. */
   public Policy withRule(TrustRule rule) {
     TrustRule old = findRule(rule.name());

@@ -71,6 +71,13 @@ public final class Redactions {
     return new Redactions(objectsByBlob, sequence);
   }
 
+  /** The result keeps this {@code cleanSequence}, which the caller must then correct. */
+  Redactions addAll(Redactions other) {
+    Map<BlobId, List<ObjectId>> merged = new HashMap<>(other.objectsByBlob);
+    merged.putAll(objectsByBlob);
+    return new Redactions(merged, cleanSequence);
+  }
+
   public boolean isEmpty() {
     return objectsByBlob.isEmpty();
   }

@@ -43,6 +43,15 @@ public record Revocations(Set<String> tokenIds, Map<String, Long> subjects) {
     return new Revocations(tokenIds, newSubjects);
   }
 
+  Revocations addAll(Revocations other) {
+    Set<String> newIds = new HashSet<>(tokenIds);
+    newIds.addAll(other.tokenIds);
+    Map<String, Long> newSubjects = new HashMap<>(subjects);
+    other.subjects.forEach(
+        (subject, timeMillis) -> newSubjects.merge(subject, timeMillis, Math::max));
+    return new Revocations(newIds, newSubjects);
+  }
+
   public boolean isSubjectRevoked(String subject, long issueTimeMillis) {
     Long timeMillis = subjects.get(subject);
     return timeMillis != null && issueTimeMillis <= timeMillis;

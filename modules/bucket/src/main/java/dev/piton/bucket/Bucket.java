@@ -16,7 +16,7 @@ import java.util.function.Predicate;
 /**
  * Objects under keys of ASCII segments that {@code /} separates. A write is atomic, durable and
  * visible once it returns; one that fails may still take effect, at any later time. Nothing is
- * conditional, and nothing is deleted. Thread-safe.
+ * conditional, so a key that was deleted must never be written again. Thread-safe.
  *
  * <p>A read of an absent key throws {@link java.nio.file.NoSuchFileException}. The caller verifies
  * what it reads.
@@ -25,6 +25,9 @@ public interface Bucket {
   void writeBytes(String key, byte[] content) throws IOException;
 
   void writeFile(String key, Path file) throws IOException;
+
+  /** Has no effect on an absent key. */
+  void deleteObject(String key) throws IOException;
 
   InputStream openObject(String key) throws IOException;
 

@@ -54,6 +54,11 @@ public record DirectoryBucket(Path root) implements Bucket {
   }
 
   @Override
+  public void deleteObject(String key) throws IOException {
+    Files.deleteIfExists(resolveKey(key));
+  }
+
+  @Override
   public InputStream openObject(String key) throws IOException {
     return Files.newInputStream(resolveKey(key));
   }

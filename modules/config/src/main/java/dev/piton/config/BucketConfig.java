@@ -2,6 +2,7 @@ package dev.piton.config;
 
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -14,13 +15,15 @@ import org.jspecify.annotations.Nullable;
  * @param endpoint null for AWS, and for a directory
  * @param region null only for a directory, like {@code credentialsFile}
  * @param evicts whether stores may drop history that the bucket holds
+ * @param retentionDays for how long a restore must reach a sequence; null for ever
  */
 public record BucketConfig(
     URI url,
     @Nullable URI endpoint,
     @Nullable String region,
     @Nullable Path credentialsFile,
-    boolean evicts) {
+    boolean evicts,
+    @Nullable Integer retentionDays) {
   private static final Pattern S3_URL =
       Pattern.compile("s3://[a-z0-9][a-z0-9.-]{1,62}(/[\\w=-][\\w.=-]*)*/?");
 
@@ -39,23 +42,27 @@ public record BucketConfig(
       return null;
     }
     TomlTable table =
-        root.getTable("bucket").allowKeys("url", "endpoint", "region", "credentials_file", "evict");
+        root.getTable("bucket")
+            .allowKeys("url", "endpoint", "region", "credentials_file", "evict", "retention_days");
     URI url = table.getValue("url", BucketConfig::parseUrl);
     boolean evicts = table.isTrue("evict");
+    Integer retentionDays =
+        table.findValue("retention_days", BucketConfig::parseDayCount).orElse(null);
     if (url.getScheme().equals("s3")) {
       return new BucketConfig(
           url,
           table.findValue("endpoint", BucketConfig::parseEndpoint).orElse(null),
           table.getValue("region", BucketConfig::parseRegion),
           table.getValue("credentials_file", table::resolvePath),
-          evicts);
+          evicts,
+          retentionDays);
     }
     for (String key : List.of("endpoint", "region", "credentials_file")) {
       if (table.hasKey(key)) {
         throw table.createError(key, "only an s3:// url has this key");
       }
     }
-    return new BucketConfig(url, null, null, null, evicts);
+    return new BucketConfig(url, null, null, null, evicts, retentionDays);
   }
 
   private static URI parseUrl(String text) {
@@ -77,6 +84,13 @@ public record BucketConfig(
     return URI.create(text);
   }
 
+  private static Integer parseDayCount(String text) {
+    if (!text.matches("[1-9][0-9]{0,4}")) {
+      throw new IllegalArgumentException("expected a number of days from 1 to 99999");
+    }
+    return Integer.valueOf(text);
+  }
+
   private static String parseRegion(String text) {
     if (!text.matches("[A-Za-z0-9][A-Za-z0-9-]{0,62}")) {
       throw new IllegalArgumentException("expected a region such as us-east-1");
@@ -89,6 +103,11 @@ public record BucketConfig(
     return url.getScheme().equals("file") ? Optional.of(Path.of(url.getPath())) : Optional.empty();
   }
 
+  /** Returns null if nothing is ever deleted. */
+  public @Nullable Duration findRetention() {
+    return retentionDays == null ? null : Duration.ofDays(retentionDays);
+  }
+
   /** Returns the URL as a file states it. */
   public String formatUrl() {
     return findDirectory().map(directory -> "file://" + directory).orElse(url.toString());
@@ -96,6 +115,8 @@ public record BucketConfig(
 
   /** Returns a copy whose credentials, if it has any, are in {@code file}. */
   public BucketConfig withCredentialsFile(Path file) {
-    return credentialsFile == null ? this : new BucketConfig(url, endpoint, region, file, evicts);
+    return credentialsFile == null
+        ? this
+        : new BucketConfig(url, endpoint, region, file, evicts, retentionDays);
   }
 }

@@ -62,6 +62,7 @@ public final class NodeConfigWriter {
       appendEntry("region", bucket.region());
       appendEntry("credentials_file", bucket.credentialsFile());
       appendEntry("evict", bucket.evicts() ? true : null);
+      appendEntry("retention_days", bucket.retentionDays());
     }
     if (config.role() == Role.STORE) {
       appendRaft(config.getRaft(), config.region());

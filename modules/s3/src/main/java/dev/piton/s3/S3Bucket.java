@@ -73,6 +73,11 @@ final class S3Bucket implements Bucket {
   }
 
   @Override
+  public void deleteObject(String key) throws IOException {
+    runCall(key, () -> client.deleteObject(request -> request.bucket(name).key(prefix + key)));
+  }
+
+  @Override
   public InputStream openObject(String key) throws IOException {
     return runCall(key, () -> client.getObject(request -> request.bucket(name).key(prefix + key)));
   }

@@ -99,7 +99,8 @@ final class StoreBackend implements Backend {
                 : new BucketOptions(
                     new ConfiguredBucket(config.bucket()),
                     config.epoch(),
-                    config.bucket().evicts()));
+                    config.bucket().evicts(),
+                    config.bucket().findRetention()));
     AtomicBoolean mayBeginLog = new AtomicBoolean();
     ReplicatedLogOptions logOptions =
         StoreSettings.createLogOptions(config, stateDirectory, mayBeginLog::get);

@@ -75,7 +75,7 @@ final class Eviction {
 
   /** Follows new branches, and lands that overlapped an eviction. */
   void keepTipsLocal() {
-    if (!storage.getSealed().getCatalog().listEvictedFiles().isEmpty()) {
+    if (storage.getSealed().getCatalog().hasEvictedSets()) {
       evictor.keepTipsLoose();
     }
   }

@@ -5,20 +5,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piton.api.FileEdit;
+import dev.piton.api.HistoryId;
 import dev.piton.api.Policy;
 import dev.piton.api.Redactions;
 import dev.piton.api.Tip;
 import dev.piton.model.BlobId;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Digest;
+import dev.piton.store.archive.ArchivedPolicies;
 import dev.piton.store.archive.Archiver;
 import dev.piton.store.archive.BucketOptions;
 import dev.piton.store.archive.BucketRestore;
 import dev.piton.store.entry.UpdatePolicyCommand;
 import dev.piton.store.storage.Storage;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -31,6 +37,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(300)
@@ -43,7 +50,8 @@ class ArchiveTest {
   @BeforeEach
   void startCluster() throws IOException {
     bucket = new FaultyBucket(directory.resolve("bucket"));
-    cluster = new FakeCluster(directory, 3, 0, new BucketOptions(() -> bucket, "epoch", false));
+    cluster =
+        new FakeCluster(directory, 3, 0, new BucketOptions(() -> bucket, "epoch", false, null));
   }
 
   @AfterEach
@@ -73,10 +81,15 @@ class ArchiveTest {
   }
 
   private List<Path> listObjects(String pathPart) throws IOException {
-    return bucket.listKeys("").stream()
-        .filter(key -> key.contains(pathPart))
-        .map(directory.resolve("bucket")::resolve)
-        .toList();
+    return listKeys(pathPart).stream().map(directory.resolve("bucket")::resolve).toList();
+  }
+
+  private List<String> listKeys(String part) {
+    try {
+      return bucket.listKeys("").stream().filter(key -> key.contains(part)).toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Test
@@ -176,6 +189,99 @@ class ArchiveTest {
     assertThat(restore(1L).sequence()).isEqualTo(1);
   }
 
+  /** The bucket then has a gap, a checkpoint, and two segments after it. */
+  private void landAroundCheckpoint() {
+    bucket.isDown = true;
+    landFiles(2);
+    cluster.droppedEntryCount = cluster.getCommittedEntries().size();
+    bucket.isDown = false;
+    for (int round = 0; round < 2; round++) {
+      waitUntilArchived();
+      landFiles(1);
+    }
+    waitUntilArchived();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "/log/, true",
+    "/log/, false",
+    "/checkpoints/, true",
+    "/checkpoints/, false",
+    "/files/, true",
+    "/files/, false"
+  })
+  void scrubRepairsAPartialLoss(String keyPart, boolean isDeleted) throws IOException {
+    landAroundCheckpoint();
+    landFiles(1);
+    waitUntilArchived();
+    Path object = listObjects(keyPart).get(keyPart.equals("/log/") ? 1 : 0);
+    if (isDeleted) {
+      Files.delete(object);
+    } else {
+      byte[] bytes = Files.readAllBytes(object);
+      bytes[bytes.length / 2] ^= 1;
+      Files.write(object, bytes);
+    }
+    assertThat(findRestoredTip()).isEmpty();
+    cluster.changeLeader(1, 0); // A leader begins with a pass that reads everything.
+
+    waitUntil(() -> findRestoredTip().equals(Optional.of(cluster.getLeader().readMain())));
+  }
+
+  @Test
+  void pruningKeepsWhatTheLastExpiredCheckpointNeeds() throws IOException {
+    cluster.close();
+    bucket = new FaultyBucket(directory.resolve("pruned"));
+    cluster =
+        new FakeCluster(
+            directory.resolve("other"),
+            1,
+            0,
+            new BucketOptions(() -> bucket, "epoch", false, Duration.ZERO));
+    landFiles(1);
+    waitUntilArchived();
+    List<String> expiredKeys = new ArrayList<>(listKeys("/log/"));
+    landAroundCheckpoint();
+    expiredKeys.addAll(listKeys("/checkpoints/"));
+    List<String> oldFileKeys = listKeys("/files/");
+    landAroundCheckpoint();
+    bucket.failurePercent = 5;
+
+    waitUntil(() -> {
+      cluster.getLeader().findArchiver().orElseThrow().requestScrub();
+      return Collections.disjoint(listKeys(""), expiredKeys);
+    });
+    assertThat(listKeys("/files/")).containsAnyElementsOf(oldFileKeys);
+    assertThat(listKeys("/files/").containsAll(oldFileKeys)).isFalse();
+    assertThat(restore(null)).isEqualTo(cluster.getLeader().readMain());
+    assertThat(restore(8L).sequence()).isEqualTo(8);
+    assertThatThrownBy(() -> restore(1L)).hasMessageContaining("lacks the log entries");
+  }
+
+  @Test
+  void restoreOfAnEarlierHistoryDeniesWhatALaterOneDenies() throws IOException {
+    landFiles(2);
+    waitUntilArchived();
+    String earlierName = listObjects("histories/").getFirst().getFileName().toString();
+    BlobId blob = new BlobId(Digest.compute(new byte[1]));
+    ArchivedPolicies.writePolicy(
+        bucket,
+        new HistoryId(7, 1000),
+        Policy.EMPTY
+            .withRevocations(Policy.EMPTY.revocations().addTokenId("leaked"))
+            .withRedactions(new Redactions(Map.of(blob, List.of()), 1)));
+    Path target = allocateTarget();
+    new BucketRestore(bucket, earlierName, 1L).writeCheckpoint(target);
+
+    try (Storage storage = Storage.open(target.getParent(), _ -> {})) {
+      Policy policy = storage.getPolicies().readPolicy();
+      assertThat(policy.redactions().getBlobIds()).containsExactly(blob);
+      assertThat(policy.redactions().mayAffect(1L)).isTrue();
+      assertThat(policy.revocations().tokenIds()).containsExactly("leaked");
+    }
+  }
+
   @Test
   void sequenceOutOfReachNamesTheOtherHistories() throws IOException {
     landFiles(1);
@@ -221,7 +327,7 @@ class ArchiveTest {
     bucket.isDown = true;
     cluster =
         new FakeCluster(
-            directory.resolve("old"), 1, 0, new BucketOptions(() -> bucket, "epoch", false));
+            directory.resolve("old"), 1, 0, new BucketOptions(() -> bucket, "epoch", false, null));
     commonEntries.forEach(entry -> cluster.proposeEntry(entry).join());
     landFiles(4);
     bucket.isDown = false;

@@ -50,6 +50,12 @@ final class FaultyBucket implements Bucket {
   }
 
   @Override
+  public void deleteObject(String key) throws IOException {
+    failAtRandom();
+    getTarget().deleteObject(key);
+  }
+
+  @Override
   public InputStream openObject(String key) throws IOException {
     return getTarget().openObject(key);
   }

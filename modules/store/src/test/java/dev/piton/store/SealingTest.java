@@ -389,8 +389,8 @@ class SealingTest extends ClusterTestBase {
           directory
               .resolve("bucket")
               .resolve(
-                  BucketFiles.getKey(
-                      storage.getSealed().getCatalog().listEvictedFiles().getFirst()));
+                  new BucketFiles(bucket)
+                      .getKey(storage.getSealed().getCatalog().listEvictedFiles().getFirst()));
       byte[] intact = Files.readAllBytes(pack);
       byte[] flipped = intact.clone();
       flipped[10] ^= 1;

@@ -9,6 +9,7 @@ import dev.piton.client.protocol.Headers;
 import dev.piton.client.protocol.Rpc;
 import dev.piton.model.Limits;
 import dev.piton.model.PitonException;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
@@ -337,6 +338,9 @@ public final class Attempt extends InputStream {
   }
 
   private static IOException toIoException(@Nullable Throwable cause) {
+    if (cause instanceof EOFException) { // Jetty's message is a dump of the connection's state.
+      return (IOException) new EOFException("the node closed the connection").initCause(cause);
+    }
     return cause instanceof IOException exception
         ? exception
         : new IOException(cause == null ? "no response" : cause.toString(), cause);

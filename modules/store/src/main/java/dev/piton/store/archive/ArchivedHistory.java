@@ -10,6 +10,7 @@ import dev.piton.model.CorruptDataException;
 import dev.piton.model.Decoder;
 import dev.piton.model.Digest;
 import dev.piton.model.Encoder;
+import dev.piton.pack.PackSet;
 import dev.piton.store.storage.SealedFile;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The keys and values of one history. Numbers in keys are complemented, so that a listing starts
@@ -42,11 +44,29 @@ record ArchivedHistory(Bucket bucket, String name) {
   record Segment(long runIndex, long afterIndex, long lastIndex) {}
 
   /**
+   * The segments that follow an index without a gap.
+   *
+   * @param gap describes the missing entries, if later segments exist
+   */
+  record Chain(List<Segment> segments, long lastIndex, @Nullable String gap) {}
+
+  /**
+   * A file of RocksDB is under the index of the checkpoint that uploaded it. No later checkpoint
+   * uploads to that key, so a late deletion by a former leader removes nothing new.
+   */
+  record ArchivedFile(SealedFile file, long uploadIndex) {
+    boolean isPack() {
+      return PackSet.isSetFile(file.name());
+    }
+  }
+
+  /**
    * @param restoredIndex the index from which a restore began this history, or 0
    */
-  record Checkpoint(long index, long sequence, long restoredIndex, List<SealedFile> files) {
+  record Checkpoint(
+      long index, long sequence, long restoredIndex, long timeMillis, List<ArchivedFile> files) {
     /** A log that starts at its first entry needs no files. */
-    static final Checkpoint EMPTY = new Checkpoint(0, 0, 0, List.of());
+    static final Checkpoint EMPTY = new Checkpoint(0, 0, 0, 0, List.of());
   }
 
   static ArchivedHistory of(Bucket bucket, String epoch, HistoryId id) {
@@ -107,6 +127,27 @@ record ArchivedHistory(Bucket bucket, String name) {
         });
   }
 
+  Chain listChain(long afterIndex) throws IOException {
+    List<Segment> listed = new ArrayList<>();
+    visitSegments(segment -> segment.lastIndex() > afterIndex && listed.add(segment));
+    listed.sort(Comparator.comparingLong(Segment::afterIndex));
+    List<Segment> segments = new ArrayList<>();
+    long lastIndex = afterIndex;
+    for (Segment segment : listed) {
+      if (segment.afterIndex() > lastIndex) {
+        return new Chain(
+            segments,
+            lastIndex,
+            "the bucket lacks the log entries from index=%d to %d"
+                .formatted(lastIndex + 1, segment.afterIndex()));
+      } else if (segment.lastIndex() > lastIndex) {
+        segments.add(segment);
+        lastIndex = segment.lastIndex();
+      }
+    }
+    return new Chain(segments, lastIndex, null);
+  }
+
   /** Of those that end last, it returns the one of the latest run. */
   Optional<Segment> findLastSegment() throws IOException {
     List<Segment> segments = new ArrayList<>();
@@ -117,7 +158,7 @@ record ArchivedHistory(Bucket bucket, String name) {
   }
 
   /** The slash bounds the size of a directory. */
-  private String formatKey(Segment segment) {
+  String formatKey(Segment segment) {
     String digits = formatDescending(segment.lastIndex());
     return name
         + "/log/"
@@ -133,13 +174,41 @@ record ArchivedHistory(Bucket bucket, String name) {
   /** The bucket must have its files. */
   void writeCheckpoint(Checkpoint checkpoint) throws IOException {
     writeValue(
-        name + "/checkpoints/" + formatDescending(checkpoint.index()),
+        formatKey(checkpoint),
         output ->
             output
                 .writeVarint(checkpoint.index())
                 .writeVarint(checkpoint.sequence())
                 .writeVarint(checkpoint.restoredIndex())
-                .writeList(checkpoint.files(), SealedFile::writeTo));
+                .writeVarint(checkpoint.timeMillis())
+                .writeList(
+                    checkpoint.files(),
+                    (item, encoder) ->
+                        item.file().writeTo(encoder.writeVarint(item.uploadIndex()))));
+  }
+
+  String formatKey(Checkpoint checkpoint) {
+    return name + "/checkpoints/" + formatDescending(checkpoint.index());
+  }
+
+  String formatKey(ArchivedFile item) {
+    return locateFile(item).getKey(item.file());
+  }
+
+  BucketFiles locateFile(ArchivedFile item) {
+    return item.isPack()
+        ? new BucketFiles(bucket)
+        : new BucketFiles(bucket, formatUploadPrefix(item.uploadIndex()));
+  }
+
+  /** Later uploads sort before it. */
+  String formatUploadPrefix(long uploadIndex) {
+    return name + "/files/" + formatDescending(uploadIndex) + "-";
+  }
+
+  /** Returns the keys of the files of RocksDB, newest first. */
+  List<String> listUploadKeys() throws IOException {
+    return bucket.listKeys(name + "/files");
   }
 
   /** Returns the keys for {@link #readCheckpoint}, newest first. */
@@ -155,7 +224,11 @@ record ArchivedHistory(Bucket bucket, String name) {
                 input.readVarint(),
                 input.readVarint(),
                 input.readVarint(),
-                input.readList(SealedFile::readFrom)));
+                input.readVarint(),
+                input.readList(item -> {
+                  long uploadIndex = item.readVarint();
+                  return new ArchivedFile(SealedFile.readFrom(item), uploadIndex);
+                })));
   }
 
   /** Returns the newest checkpoint whose manifest is intact. */

@@ -6,27 +6,22 @@ import dev.piton.consensus.ReplicatedLog;
 import dev.piton.io.FileOperations;
 import dev.piton.store.replication.LogClient;
 import dev.piton.store.replication.StoreStateMachine;
-import dev.piton.store.storage.CheckpointFiles;
-import dev.piton.store.storage.DatabaseMerge;
-import dev.piton.store.storage.SealedFile;
 import dev.piton.store.storage.Storage;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the bucket current while this store leads: one thread uploads the log, and another the
- * checkpoints. No write waits for either. Every store also checks its access to the bucket.
- * Thread-safe.
+ * Keeps the bucket current while this store leads: one thread uploads the log, and another
+ * maintains the checkpoints. No write waits for either. Every store also checks its access to the
+ * bucket. Thread-safe.
  */
 public final class Archiver implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Archiver.class);
@@ -40,7 +35,6 @@ public final class Archiver implements AutoCloseable {
   private static final Duration PROBE_INTERVAL = Duration.ofMinutes(5);
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(5);
   private static final Duration WARNING_INTERVAL = Duration.ofMinutes(1);
-  private static final int CONCURRENT_FILE_COUNT = 4;
 
   private final BucketOptions options;
   private final String nodeId;
@@ -50,6 +44,7 @@ public final class Archiver implements AutoCloseable {
   private final LogClient logClient;
   private final Path workDirectory;
   private final List<Thread> threads;
+  private final AtomicBoolean isScrubRequested = new AtomicBoolean();
 
   /** Present while this store leads. */
   private volatile @Nullable LogUploader uploader;
@@ -62,7 +57,7 @@ public final class Archiver implements AutoCloseable {
   private volatile boolean isClosed;
   private Deadline nextProbe = Deadline.after(Duration.ZERO);
   private Deadline nextNameCheck = Deadline.after(Duration.ZERO);
-  private @Nullable LogUploader countedUploader;
+  private @Nullable ArchiveMaintenance maintenance;
   private OptionalLong term = OptionalLong.empty();
 
   /** {@code workDirectory} is on the database's file system. */
@@ -183,53 +178,20 @@ public final class Archiver implements AutoCloseable {
       FileOperations.deleteRecursively(workDirectory); // Left by a crash.
     }
     LogUploader current = uploader;
-    if (current != null && current.isCheckpointDue()) {
-      current.recordCheckpoint(uploadCheckpoint(current.getHistory()));
-    } else if (current != null && current != countedUploader) {
-      current.countEarlierSegments();
-      countedUploader = current;
+    if (current == null) {
+      maintenance = null;
+      return;
     }
+    if (maintenance == null || maintenance.getUploader() != current) {
+      maintenance =
+          new ArchiveMaintenance(current, storage, machine, workDirectory, options.retention());
+    }
+    maintenance.runDueWork(isScrubRequested.getAndSet(false));
   }
 
-  private ArchivedHistory.Checkpoint uploadCheckpoint(ArchivedHistory history) throws IOException {
-    if (!history
-        .hasName()) { // While the bucket is down, this fails before the database is flushed.
-      throw new IOException("the bucket has lost history=" + history.name());
-    }
-    FileOperations.deleteRecursively(workDirectory);
-    try {
-      machine.saveCheckpoint(workDirectory);
-      DatabaseMerge.State state = DatabaseMerge.readState(workDirectory);
-      Map<String, SealedFile> sealedFiles =
-          CheckpointFiles.readCatalog(workDirectory).listFiles().stream()
-              .collect(Collectors.toMap(SealedFile::name, file -> file));
-      BucketFiles files = new BucketFiles(history.bucket());
-      var checkpoint =
-          new ArchivedHistory.Checkpoint(
-              state.appliedIndex(),
-              state.tip().sequence(),
-              storage.getMain().findRestoredIndex().orElse(0),
-              Transfers.streamResults(
-                      FileOperations.listDirectory(workDirectory),
-                      CONCURRENT_FILE_COUNT,
-                      path -> {
-                        SealedFile known = sealedFiles.get(path.getFileName().toString());
-                        SealedFile file =
-                            known != null ? known : SealedFile.describeFile(path, _ -> {});
-                        if (!files.hasFile(file)) {
-                          files.uploadFile(file, workDirectory);
-                        }
-                        return file;
-                      })
-                  .toList());
-      history.writeCheckpoint(checkpoint);
-      LOGGER.info("uploaded a checkpoint of sequence={} to the bucket", checkpoint.sequence());
-      return checkpoint;
-    } catch (UncheckedIOException e) {
-      throw e.getCause();
-    } finally {
-      FileOperations.deleteRecursively(workDirectory);
-    }
+  /** Scrubs and prunes the bucket soon, if this store leads. */
+  public void requestScrub() {
+    isScrubRequested.set(true);
   }
 
   /**

@@ -13,10 +13,17 @@ import java.nio.file.Path;
 import java.security.DigestInputStream;
 import java.security.MessageDigest;
 
-/** The files of checkpoints, under their SHA-256. Histories and stores share them. */
-public record BucketFiles(Bucket bucket) {
-  public static String getKey(SealedFile file) {
-    return "files/" + file.sha256();
+/** Immutable files, each under a prefix and its SHA-256. */
+public record BucketFiles(Bucket bucket, String prefix) {
+  static final String PACKS_DIRECTORY = "files";
+
+  /** The packs and their indexes, which histories and stores share, and nothing deletes. */
+  public BucketFiles(Bucket bucket) {
+    this(bucket, PACKS_DIRECTORY + "/");
+  }
+
+  public String getKey(SealedFile file) {
+    return prefix + file.sha256();
   }
 
   public boolean hasFile(SealedFile file) throws IOException {

@@ -2,6 +2,8 @@ package dev.piton.store.archive;
 
 import dev.piton.bucket.Bucket;
 import java.io.IOException;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A store's bucket.
@@ -9,8 +11,10 @@ import java.io.IOException;
  * @param opener may take seconds or fail, so no request and no start waits for it
  * @param epoch the configured one, which with the history's id names its keys
  * @param evicts whether the store may drop packs that the bucket holds
+ * @param retention for how long a restore must reach a sequence; null to delete nothing
  */
-public record BucketOptions(Opener opener, String epoch, boolean evicts) {
+public record BucketOptions(
+    Opener opener, String epoch, boolean evicts, @Nullable Duration retention) {
   /** Returns the same bucket on each successful call. */
   @FunctionalInterface
   public interface Opener {

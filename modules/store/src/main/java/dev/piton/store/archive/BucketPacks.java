@@ -3,6 +3,7 @@ package dev.piton.store.archive;
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.piton.api.Deadline;
+import dev.piton.bucket.Bucket;
 import dev.piton.io.BlockingCalls;
 import dev.piton.store.storage.EvictedPacks;
 import dev.piton.store.storage.SealedFile;
@@ -84,8 +85,9 @@ public final class BucketPacks implements EvictedPacks {
     int length = (int) Math.min(BLOCK_BYTES, block.pack().sizeBytes() - block.offset());
     return BlockingCalls.startCall(() -> {
       try {
-        String key = BucketFiles.getKey(block.pack());
-        byte[] bytes = opener.openBucket().readRange(key, block.offset(), length);
+        Bucket bucket = opener.openBucket();
+        String key = new BucketFiles(bucket).getKey(block.pack());
+        byte[] bytes = bucket.readRange(key, block.offset(), length);
         if (bytes.length != length) {
           throw new IOException("key=" + key + " is truncated");
         }

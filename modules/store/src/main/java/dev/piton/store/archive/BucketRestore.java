@@ -1,7 +1,6 @@
 package dev.piton.store.archive;
 
 import dev.piton.api.Policy;
-import dev.piton.api.Redactions;
 import dev.piton.api.Tip;
 import dev.piton.bucket.Bucket;
 import dev.piton.consensus.CommittedEntry;
@@ -25,7 +24,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -127,21 +125,11 @@ public final class BucketRestore {
         Files.createDirectories(StorageVerifier.getCheckpointDirectory(workDirectory)));
     try (Storage storage = Storage.open(workDirectory, _ -> {})) {
       replayLog(storage);
-      Policy policy = history.readLastPolicy();
-      if (policy.version() > storage.getPolicies().readPolicy().version()) {
+      Policy replayed = storage.getPolicies().readPolicy();
+      Policy policy = RestoredPolicy.readPolicy(history, replayed);
+      if (!policy.equals(replayed)) {
         WriteBuffer buffer = storage.createBuffer();
-        // The restored tip may precede the removal of a redacted file.
-        Redactions redactions =
-            policy.redactions().isEmpty()
-                ? policy.redactions()
-                : policy.redactions().withCleanSequence(Long.MAX_VALUE);
-        storage
-            .getPolicies()
-            .writePolicy(
-                buffer,
-                Policy.CODEC.encode(
-                    new Policy(
-                        policy.version(), policy.revocations(), policy.rules(), redactions)));
+        storage.getPolicies().writePolicy(buffer, Policy.CODEC.encode(policy));
         buffer.writeRecords();
       }
       storage.flushWrites();
@@ -158,16 +146,16 @@ public final class BucketRestore {
     }
   }
 
-  private void downloadFiles(List<SealedFile> files, Path directory) {
-    BucketFiles source = new BucketFiles(history.bucket());
+  private void downloadFiles(List<ArchivedHistory.ArchivedFile> files, Path directory) {
     Transfers.streamResults(
             files,
             CONCURRENT_FILE_COUNT,
-            file -> {
+            item -> {
+              SealedFile file = item.file();
               RepositoryPath.checkName(file.name());
               Path path = directory.resolve(file.name());
               try (OutputStream output = Files.newOutputStream(path)) {
-                source.downloadFile(file, output);
+                history.locateFile(item).downloadFile(file, output);
               }
               FileOperations.syncPath(path);
               return path;
@@ -177,26 +165,11 @@ public final class BucketRestore {
 
   private void replayLog(Storage storage) throws IOException {
     StoreStateMachine machine = new StoreStateMachine(storage, new StoreCounters(), _ -> {});
-    List<ArchivedHistory.Segment> listed = new ArrayList<>();
-    long startIndex = machine.getAppliedIndex();
-    history.visitSegments(segment -> segment.lastIndex() > startIndex && listed.add(segment));
-    listed.sort(Comparator.comparingLong(ArchivedHistory.Segment::afterIndex));
-    List<ArchivedHistory.Segment> chain = new ArrayList<>();
-    long chainIndex = startIndex;
-    String gap = null;
-    for (ArchivedHistory.Segment segment : listed) {
-      if (segment.afterIndex() > chainIndex) {
-        gap =
-            "the bucket lacks the log entries from index=%d to %d"
-                .formatted(chainIndex + 1, segment.afterIndex());
-        break;
-      } else if (segment.lastIndex() > chainIndex) {
-        chain.add(segment);
-        chainIndex = segment.lastIndex();
-      }
-    }
+    ArchivedHistory.Chain chain = history.listChain(machine.getAppliedIndex());
+    String gap = chain.gap();
     Iterator<List<CommittedEntry>> segments =
-        Transfers.streamResults(chain, CONCURRENT_SEGMENT_COUNT, history::readSegment).iterator();
+        Transfers.streamResults(chain.segments(), CONCURRENT_SEGMENT_COUNT, history::readSegment)
+            .iterator();
     while (readSequence(machine) < targetSequence) {
       List<CommittedEntry> entries;
       try {

@@ -28,15 +28,21 @@ final class HistoryChoice {
 
   private HistoryChoice() {}
 
-  /**
-   * Without a {@code name}, it takes the one history that no restore has continued from its end.
-   */
-  static ArchivedHistory chooseHistory(Bucket bucket, @Nullable String name) throws IOException {
+  /** Returns the histories that no restore has continued from their end. */
+  static List<ArchivedHistory> listCurrentHistories(Bucket bucket) throws IOException {
+    return selectCurrent(readExtents(bucket));
+  }
+
+  private static List<ArchivedHistory> selectCurrent(List<Extent> extents) {
+    return extents.stream()
+        .filter(extent -> extents.stream().noneMatch(extent::isContinuedBy))
+        .map(Extent::history)
+        .toList();
+  }
+
+  private static List<Extent> readExtents(Bucket bucket) throws IOException {
     List<Extent> extents = new ArrayList<>();
     for (ArchivedHistory history : ArchivedHistory.listHistories(bucket)) {
-      if (history.name().equals(name)) {
-        return history;
-      }
       ArchivedHistory.Checkpoint checkpoint = history.readLastCheckpoint();
       long segmentIndex =
           history.findLastSegment().map(ArchivedHistory.Segment::lastIndex).orElse(0L);
@@ -44,12 +50,22 @@ final class HistoryChoice {
           new Extent(
               history, checkpoint.restoredIndex(), Math.max(checkpoint.index(), segmentIndex)));
     }
-    List<Extent> candidates =
-        extents.stream()
-            .filter(extent -> extents.stream().noneMatch(extent::isContinuedBy))
-            .toList();
+    return extents;
+  }
+
+  /**
+   * Without a {@code name}, it takes the one history that no restore has continued from its end.
+   */
+  static ArchivedHistory chooseHistory(Bucket bucket, @Nullable String name) throws IOException {
+    for (ArchivedHistory history : ArchivedHistory.listHistories(bucket)) {
+      if (history.name().equals(name)) {
+        return history;
+      }
+    }
+    List<Extent> extents = readExtents(bucket);
+    List<ArchivedHistory> candidates = selectCurrent(extents);
     if (name == null && candidates.size() == 1) {
-      return candidates.getFirst().history();
+      return candidates.getFirst();
     }
     throw new IOException(
         extents.isEmpty()

@@ -4,8 +4,6 @@ import dev.piton.api.Policy;
 import dev.piton.consensus.CommittedEntry;
 import dev.piton.consensus.ReplicatedLog;
 import dev.piton.model.CorruptDataException;
-import dev.piton.pack.PackSet;
-import dev.piton.store.storage.SealedFile;
 import dev.piton.store.storage.Storage;
 import java.io.IOException;
 import java.util.Arrays;
@@ -35,6 +33,7 @@ final class LogUploader {
   private long policyVersion;
   private volatile long runIndex;
   private volatile long lastIndex;
+  private volatile boolean isDamaged;
   private volatile ArchivedHistory.Checkpoint checkpoint;
 
   /** Since {@link #checkpoint}. */
@@ -104,14 +103,22 @@ final class LogUploader {
     return history;
   }
 
-  /** Counts the segments of earlier leaders, since each may lead only briefly. */
-  void countEarlierSegments() throws IOException {
-    long checkpointIndex = checkpoint.index();
-    AtomicLong count = new AtomicLong();
-    history.visitSegments(segment ->
-        segment.lastIndex() > checkpointIndex
-            && count.incrementAndGet() < MAX_SEGMENTS_PER_CHECKPOINT);
-    segmentCount.accumulateAndGet(count.get(), Math::max);
+  ArchivedHistory.Checkpoint getCheckpoint() {
+    return checkpoint;
+  }
+
+  long getLastIndex() {
+    return lastIndex;
+  }
+
+  /** Counts the segments of earlier leaders too, since each may lead only briefly. */
+  void recordSegmentCount(long count) {
+    segmentCount.accumulateAndGet(count, Math::max);
+  }
+
+  /** No restore is assumed to succeed until the next checkpoint. */
+  void recordDamage() {
+    isDamaged = true;
   }
 
   /** Returns whether the bucket then has every entry through {@code appliedIndex}. */
@@ -143,14 +150,14 @@ final class LogUploader {
 
   /** Returns whether a restore reaches the last uploaded entry. */
   boolean isRestorable() {
-    return checkpoint.index() >= runIndex;
+    return !isDamaged && checkpoint.index() >= runIndex;
   }
 
   boolean isCheckpointDue() {
     long unsealedBytes =
         checkpoint.files().stream()
-            .filter(file -> !PackSet.isSetFile(file.name()))
-            .mapToLong(SealedFile::sizeBytes)
+            .filter(item -> !item.isPack())
+            .mapToLong(item -> item.file().sizeBytes())
             .sum();
     return !isRestorable()
         || segmentCount.get() >= MAX_SEGMENTS_PER_CHECKPOINT
@@ -159,6 +166,7 @@ final class LogUploader {
 
   void recordCheckpoint(ArchivedHistory.Checkpoint uploaded) {
     checkpoint = uploaded;
+    isDamaged = false;
     segmentCount.set(0);
     segmentBytes.set(0);
   }

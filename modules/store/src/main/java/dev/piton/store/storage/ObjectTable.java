@@ -190,7 +190,7 @@ public final class ObjectTable implements TreeSource {
   /** Passes on the content of {@code blob} that only the bucket has. A write stores it again. */
   public void readEvictedObjects(BlobRef blob, Consumer<StoredObject> sink) {
     SealedObjects sealed = database.getSealed();
-    if (!sealed.getCatalog().getEvictedSets().getFiles().isEmpty()) {
+    if (sealed.getCatalog().hasEvictedSets()) {
       listChunks(blob).stream()
           .filter(id -> findLoose(id) == null && sealed.mayBeEvicted(id))
           .map(this::readObject)

@@ -68,6 +68,10 @@ public final class PackCatalog {
     return evictedSets;
   }
 
+  public boolean hasEvictedSets() {
+    return !evictedSets.getFiles().isEmpty();
+  }
+
   /** Returns the files in the directory. */
   public List<SealedFile> listFiles() {
     return ranges.stream().flatMap(SealedRange::streamFiles).toList();

@@ -1,0 +1,165 @@
+package dev.piton.store.archive;
+
+import dev.piton.api.Deadline;
+import dev.piton.api.Policy;
+import dev.piton.io.FileOperations;
+import dev.piton.model.CorruptDataException;
+import dev.piton.store.replication.StoreStateMachine;
+import dev.piton.store.storage.CheckpointFiles;
+import dev.piton.store.storage.DatabaseMerge;
+import dev.piton.store.storage.SealedFile;
+import dev.piton.store.storage.Storage;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The slow work on the bucket during one leadership: checkpoints, the scrub and pruning. A new
+ * checkpoint is also the repair of any damage. Not thread-safe.
+ */
+final class ArchiveMaintenance {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveMaintenance.class);
+  private static final Duration SCRUB_INTERVAL = Duration.ofMinutes(5);
+  private static final int CONCURRENT_FILE_COUNT = 4;
+
+  private final LogUploader uploader;
+  private final ArchivedHistory history;
+  private final Storage storage;
+  private final StoreStateMachine machine;
+  private final Path workDirectory;
+  private final ArchiveScrubber scrubber;
+  private final @Nullable ArchivePruner pruner;
+  private Deadline nextScrub = Deadline.after(Duration.ZERO);
+
+  ArchiveMaintenance(
+      LogUploader uploader,
+      Storage storage,
+      StoreStateMachine machine,
+      Path workDirectory,
+      @Nullable Duration retention) {
+    this.uploader = uploader;
+    this.history = uploader.getHistory();
+    this.storage = storage;
+    this.machine = machine;
+    this.workDirectory = workDirectory;
+    this.scrubber = new ArchiveScrubber(uploader);
+    this.pruner = retention == null ? null : new ArchivePruner(history, retention);
+  }
+
+  LogUploader getUploader() {
+    return uploader;
+  }
+
+  void runDueWork(boolean isScrubRequested) throws IOException {
+    if (isScrubRequested) {
+      nextScrub = Deadline.after(Duration.ZERO);
+    }
+    try {
+      if (uploader.isCheckpointDue()) {
+        uploader.recordCheckpoint(uploadCheckpoint());
+        scrubber.clearDamage();
+      } else if (nextScrub.isExpired()) {
+        scrubAndPrune();
+      }
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  private void scrubAndPrune() throws IOException {
+    boolean isIntact;
+    try {
+      repairPolicy();
+      isIntact = scrubber.runPass();
+    } catch (CorruptDataException e) {
+      LOGGER.error(
+          "the scrub found damage in the bucket, so a new checkpoint follows. Earlier sequences may be out of reach: {}",
+          e.getMessage());
+      uploader.recordDamage();
+      nextScrub = Deadline.after(Duration.ofSeconds(10)); // There may be more.
+      return;
+    }
+    nextScrub = Deadline.after(SCRUB_INTERVAL);
+    if (isIntact && pruner != null) {
+      pruner.pruneHistory(uploader::isCheckpointDue);
+    }
+  }
+
+  private void repairPolicy() throws IOException {
+    Policy policy = storage.getPolicies().readPolicy();
+    long archivedVersion;
+    try {
+      archivedVersion = history.readLastPolicy().version();
+    } catch (CorruptDataException _) {
+      archivedVersion = 0;
+    }
+    if (archivedVersion < policy.version()) {
+      history.writePolicy(policy);
+    }
+  }
+
+  private ArchivedHistory.Checkpoint uploadCheckpoint() throws IOException {
+    // While the bucket is down, this fails before the database is flushed.
+    if (!history.hasName()) {
+      throw new IOException("the bucket has lost history=" + history.name());
+    }
+    FileOperations.deleteRecursively(workDirectory);
+    try {
+      machine.saveCheckpoint(workDirectory);
+      long timeMillis = System.currentTimeMillis();
+      DatabaseMerge.State state = DatabaseMerge.readState(workDirectory);
+      Map<String, SealedFile> sealedFiles =
+          CheckpointFiles.readCatalog(workDirectory).listFiles().stream()
+              .collect(Collectors.toMap(SealedFile::name, file -> file));
+      Map<SealedFile, Long> uploadIndexes =
+          uploader.getCheckpoint().files().stream()
+              .collect(
+                  Collectors.toMap(
+                      ArchivedHistory.ArchivedFile::file,
+                      ArchivedHistory.ArchivedFile::uploadIndex));
+      var checkpoint =
+          new ArchivedHistory.Checkpoint(
+              state.appliedIndex(),
+              state.tip().sequence(),
+              storage.getMain().findRestoredIndex().orElse(0),
+              timeMillis,
+              Transfers.streamResults(
+                      FileOperations.listDirectory(workDirectory),
+                      CONCURRENT_FILE_COUNT,
+                      path -> {
+                        SealedFile known = sealedFiles.get(path.getFileName().toString());
+                        SealedFile file =
+                            known != null ? known : SealedFile.describeFile(path, _ -> {});
+                        return uploadFile(
+                            new ArchivedHistory.ArchivedFile(
+                                file, uploadIndexes.getOrDefault(file, state.appliedIndex())),
+                            state.appliedIndex());
+                      })
+                  .toList());
+      history.writeCheckpoint(checkpoint);
+      LOGGER.info("uploaded a checkpoint of sequence={} to the bucket", checkpoint.sequence());
+      return checkpoint;
+    } finally {
+      FileOperations.deleteRecursively(workDirectory);
+    }
+  }
+
+  /**
+   * Returns {@code candidate} if the bucket has it, and otherwise a new upload at {@code index}.
+   */
+  private ArchivedHistory.ArchivedFile uploadFile(
+      ArchivedHistory.ArchivedFile candidate, long index) throws IOException {
+    if (!scrubber.isDamaged(candidate) && history.locateFile(candidate).hasFile(candidate.file())) {
+      return candidate;
+    }
+    var uploaded = new ArchivedHistory.ArchivedFile(candidate.file(), index);
+    history.locateFile(uploaded).uploadFile(uploaded.file(), workDirectory);
+    return uploaded;
+  }
+}
