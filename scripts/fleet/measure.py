@@ -55,14 +55,21 @@ def read_process_counters(name: str, process_id: int, children_name: str | None 
     return counters
 
 
-def read_counters(interface: str, pid_file: Path, replay_id: int, tunnel_ids: list[int]) -> dict[str, float]:
+def find_inspectors(replay_id: int) -> list[int]:
+    """Returns the replay's children that hash and delete files. The first job starts them."""
+    command = ["pgrep", "--parent", str(replay_id), "--exact", "piton-inspect"]
+    return [int(line) for line in subprocess.run(command, capture_output=True, check=False).stdout.split()]
+
+
+def read_counters(interface: str, pid_file: Path, replay_id: int, ids_by_name: dict[str, list[int]]) -> dict[str, float]:
     counters = read_machine_counters(interface) | read_process_counters("simulator", replay_id, "jobs")
     try:
         counters |= read_process_counters("node", int(pid_file.read_text()))
     except (FileNotFoundError, ValueError):
         pass  # The node is down.
-    for process_id in tunnel_ids:
-        counters |= read_process_counters("tunnel", process_id)
+    for name, process_ids in ids_by_name.items():
+        for process_id in process_ids:
+            counters |= read_process_counters(name, process_id)
     return counters
 
 
@@ -103,13 +110,16 @@ def main() -> int:
     replay = subprocess.Popen(options.command)
     samples: list[dict[str, int]] = []
     previous: dict[str, float] | None = None
+    ids_by_name = {"tunnel": options.tunnel_ids, "inspector": []}
     due_seconds = options.start
     while True:
         try:
             replay.wait(max(0, due_seconds - time.time()))
             break
         except subprocess.TimeoutExpired:
-            current = read_counters(options.interface, options.pid_file, replay.pid, options.tunnel_ids)
+            if options.node.startswith("host") and not ids_by_name["inspector"]:
+                ids_by_name["inspector"] = find_inspectors(replay.pid)
+            current = read_counters(options.interface, options.pid_file, replay.pid, ids_by_name)
             if previous is not None:
                 samples.append(subtract_counters(current, previous))
             previous = current

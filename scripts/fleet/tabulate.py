@@ -13,7 +13,7 @@ from statistics import mean
 SMALL_RESPONSE_KB = 5000
 MIN_REQUEST_COUNT = 20
 CPU_STATES = ("user_ms", "kernel_ms", "iowait_ms", "steal_ms", "idle_ms")
-PROCESSES = ("node_ms", "jobs_ms", "simulator_ms", "tunnel_ms")
+PROCESSES = ("node_ms", "jobs_ms", "simulator_ms", "inspector_ms", "tunnel_ms")
 TRANSFERS = ("received_kb", "sent_kb", "read_kb", "written_kb")
 
 
@@ -92,7 +92,7 @@ def print_machines(machines: list[Machine]) -> None:
             "Machines × cores",
             "Busy %: p50; p90; max",
             "User; kernel; I/O wait; steal; idle %",
-            "Node; jobs; simulator; tunnel %",
+            "Node; jobs; simulator; inspector; tunnel %",
             "MB/s: in; out; read; written",
             "SHA-256 MB/s: min; p50; max",
         ),

@@ -26,11 +26,11 @@
 #include <time.h>
 #include <unistd.h>
 
-#include "sha1.h"
+#include "digest.h"
 
 /* The first two are those of bin/piton. */
 enum { EXIT_NOT_FOUND = 1, EXIT_UNAVAILABLE = 4, EXIT_UNDEFINED = 99 };
-enum { SAMPLE_COUNT = 10, MODE_FILE = 1, MODE_EXECUTABLE = 2, MODE_SYMLINK = 3 };
+enum { SAMPLE_COUNT = 10 };
 
 struct entry {
   char *path;
@@ -49,29 +49,6 @@ static void check_call(bool succeeded, const char *operation, const char *path) 
   int exit_code = errno == EIO ? EXIT_UNAVAILABLE : EXIT_UNDEFINED;
   dprintf(STDERR_FILENO, "piton-job: cannot %s %s: %m\n", operation, path);
   _exit(exit_code);
-}
-
-static uint64_t mix_bits(uint64_t value) {
-  value = (value ^ value >> 30) * 0xbf58476d1ce4e5b9;
-  value = (value ^ value >> 27) * 0x94d049bb133111eb;
-  return value ^ value >> 31;
-}
-
-/* FNV-1a over the UTF-16 code units of `path`, which is UTF-8. */
-static uint64_t hash_path(const char *path) {
-  const uint64_t prime = 0x100000001b3;
-  uint64_t hash = 0xcbf29ce484222325;
-  for (const unsigned char *next = (const unsigned char *)path; *next != 0;) {
-    uint32_t code = *next++;
-    if (code >= 0xc0) code &= code >= 0xf0 ? 0x07 : code >= 0xe0 ? 0x0f : 0x1f;
-    while ((*next & 0xc0) == 0x80) code = code << 6 | (*next++ & 0x3f);
-    if (code >= 0x10000) {
-      hash = (hash ^ (0xd7c0 + (code >> 10))) * prime;
-      code = 0xdc00 + (code & 0x3ff);
-    }
-    hash = (hash ^ code) * prime;
-  }
-  return hash;
 }
 
 /* Takes ownership of `path`. A file outside the sample counts by its name alone. */
@@ -128,37 +105,12 @@ static void list_directory(const char *path) {
   close(descriptor);
 }
 
-static void start_blob(struct sha1 *blob, uint64_t blob_size_bytes) {
-  char header[32];
-  init_sha1(blob);
-  update_sha1(blob, header, snprintf(header, sizeof header, "blob %" PRIu64, blob_size_bytes) + 1);
-  size_bytes += blob_size_bytes;
-}
-
 static void read_file(const char *path, unsigned char type) {
-  struct sha1 blob;
-  int mode = MODE_SYMLINK;
-  if (type == DT_LNK) {
-    ssize_t length = readlink(path, buffer, sizeof buffer);
-    check_call(length >= 0, "read", path);
-    start_blob(&blob, length);
-    update_sha1(&blob, buffer, length);
-  } else {
-    struct stat status;
-    int descriptor = open(path, O_RDONLY);
-    check_call(descriptor >= 0 && fstat(descriptor, &status) == 0, "open", path);
-    mode = status.st_mode & S_IXUSR ? MODE_EXECUTABLE : MODE_FILE;
-    start_blob(&blob, status.st_size);
-    /* A file that is shorter or longer than its size gets a wrong hash. */
-    for (ssize_t length = 1, offset = 0; offset < status.st_size && length > 0; offset += length) {
-      length = read(descriptor, buffer, sizeof buffer);
-      check_call(length >= 0, "read", path);
-      update_sha1(&blob, buffer, length);
-    }
-    close(descriptor);
-  }
-  last_content_hash = finish_sha1(&blob);
-  digest += mix_bits(mix_bits(hash_path(path) + mode) ^ last_content_hash);
+  struct blob blob;
+  check_call(read_blob(AT_FDCWD, path, type == DT_LNK, &blob), "read", path);
+  last_content_hash = blob.content_hash;
+  size_bytes += blob.size_bytes;
+  digest += hash_file(path, &blob);
 }
 
 static void run_command(char **command) {

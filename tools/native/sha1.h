@@ -1,5 +1,5 @@
 /*
- * SHA-1 (FIPS 180-4) for job.c, which is linked statically and needs only a C library. The hash is
+ * SHA-1 (FIPS 180-4) for digest.h, whose users are linked statically. The hash is
  * part of a job's time, so it uses the SHA instructions of x86-64 where the processor has them.
  */
 #include <stdint.h>

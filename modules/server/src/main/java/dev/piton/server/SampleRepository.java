@@ -1,7 +1,6 @@
 package dev.piton.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Blame;
 import dev.piton.api.HistoryEntry;
@@ -56,6 +55,12 @@ final class SampleRepository implements ReadOnlyRepository {
   private final Map<ObjectId, StoredObject> objects = new ConcurrentHashMap<>();
   private final Random random = new Random(0);
   private volatile TipBundle main = new TipBundle(Tip.GENESIS, List.of());
+
+  /** A cache may read main before the first module exists, and then fetch what that tip names. */
+  SampleRepository() {
+    storeObject(Tree.EMPTY.toObject());
+    storeObject(Changeset.GENESIS.toObject());
+  }
 
   static String formatModulePath(int moduleIndex) {
     return "modules/m" + moduleIndex;
@@ -120,7 +125,15 @@ final class SampleRepository implements ReadOnlyRepository {
 
   @Override
   public void fetch(List<Want> wants, Consumer<StoredObject> sink) {
-    Walker.serveFetch(wants, id -> requireNonNull(objects.get(id)), Tree::decode, sink);
+    Walker.serveFetch(wants, this::getObject, Tree::decode, sink);
+  }
+
+  private StoredObject getObject(ObjectId id) {
+    StoredObject object = objects.get(id);
+    if (object == null) {
+      throw PitonException.notFound("the sample repository lacks " + id.describe());
+    }
+    return object;
   }
 
   /** Attributes the lines of any small file to {@code changeset}. */

@@ -16,7 +16,7 @@ record ExactContentValidator(
     implements Validator {
   @Override
   public void checkRead(Read read, TipWindow window) {
-    String error = read.call().outcome().hasResult() ? findError(read, window) : null;
+    String error = read.call().outcome().hasKnownResult() ? findError(read, window) : null;
     if (error != null) {
       violations.add(Promise.EXACT_CONTENT, read, error);
     }

@@ -18,7 +18,7 @@ record MonotonicMainValidator(MainModel model, ReadModel reads, Violations viola
     }
     if (read.position() != null) {
       checkSequence(read, read.position().sequence(), window.min(), window.max());
-    } else if (read.call().outcome().hasResult()
+    } else if (read.call().outcome().hasKnownResult()
         && model.isKnown(window.max())
         && !reads.isCorrectBetween(read, window.min(), window.max())
         && reads.isCorrectBetween(read, model.getImportedCount(), window.min() - 1)) {

@@ -48,7 +48,7 @@ record TimelineBuilder(MainModel model, ReadModel reads, Timeline timeline) {
       case Read read when position != null ->
           timeline.addMiss(operation, read.call().startMicros(), position.sequence() + 1);
       case Read read -> {
-        if (read.call().outcome().hasResult() && model.isKnown(window.max())) {
+        if (read.call().outcome().hasKnownResult() && model.isKnown(window.max())) {
           List<SequenceRange> ranges = reads.findCorrectRanges(read, window.min(), window.max());
           if (!ranges.isEmpty()) {
             timeline.addRead(operation, read.call(), ranges);

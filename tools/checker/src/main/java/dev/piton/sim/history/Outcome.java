@@ -19,15 +19,22 @@ public enum Outcome {
   FAILED,
   /** Neither a result nor an error arrived in time. */
   TIMEOUT,
-  /** The job's host was down, or the load generator had too many jobs in flight. */
-  NOT_SENT;
+  /** The job's host was down, or the load generator had too many jobs in flight or no disk. */
+  NOT_SENT,
+  /** A read succeeded, but nobody hashed its files, so only its time and changeset are known. */
+  UNINSPECTED;
 
   public String getWireName() {
     return name().toLowerCase(Locale.ROOT);
   }
 
-  /** Whether the job got a result, which the checker validates. All else has infinite latency. */
+  /** Whether the job got a result. All else has infinite latency. */
   public boolean hasResult() {
+    return hasKnownResult() || this == UNINSPECTED;
+  }
+
+  /** Whether the history holds the job's result, which the checker validates. */
+  public boolean hasKnownResult() {
     return this == OK
         || this == CONFLICT
         || this == NOT_FOUND

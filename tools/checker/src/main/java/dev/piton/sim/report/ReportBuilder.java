@@ -68,6 +68,7 @@ public final class ReportBuilder {
   private End run = new End(0, 0, 0, Map.of());
   private IntervalSeries timeline = new IntervalSeries(run);
   private long lastAuditMicros;
+  private long uninspectedCount;
 
   private ReportBuilder() {}
 
@@ -101,6 +102,9 @@ public final class ReportBuilder {
   }
 
   private void addRecord(HistoryRecord record) {
+    if (record instanceof Read read && read.call().outcome() == Outcome.UNINSPECTED) {
+      uninspectedCount++;
+    }
     if (record instanceof Job job && job.call().phase() == Phase.REPLAY && isInRun(job.call())) {
       addJob(job);
     } else if (record instanceof DraftRead read && isInRun(read.call())) {
@@ -291,6 +295,11 @@ public final class ReportBuilder {
       failures.add(
           "the histories hold job_count=%d, but the trace has %d"
               .formatted(jobCount, run.traceJobCount()));
+    }
+    if (uninspectedCount > 0) {
+      failures.add(
+          "the files of job_count=%d were not inspected, so their content is unchecked"
+              .formatted(uninspectedCount));
     }
     double minFraction = faults.isEmpty() ? MIN_RESULT_FRACTION : MIN_RESULT_FRACTION_WITH_FAULTS;
     if (resultCount == 0 || resultCount < minFraction * jobCount) {

@@ -32,15 +32,30 @@ class ResultThresholdTest {
     if (hasFault) {
       records.add(new Fault(1000, 2000, "kill", "store-leader", List.of("store-0"), null));
     }
+    Report report = buildReport(records);
+    assertThat(report.violationCount()).isZero();
+    assertThat(report.passed()).isEqualTo(expectedPass);
+  }
+
+  @Test
+  void failsARunWithAnUninspectedJobAndKeepsItsLatency() throws Exception {
+    List<HistoryRecord> records = createJobs(0);
+    records.add(ScriptedHistory.createFailedCat(1, "b/y", null, Outcome.UNINSPECTED));
+    Report report = buildReport(records);
+    assertThat(report.violationCount()).isZero();
+    assertThat(report.passed()).isFalse();
+    assertThat(report.failures()).singleElement().asString().contains("job_count=1 were not");
+    assertThat(report.operations().values()).allMatch(latency -> latency.errorCount() == 0);
+    assertThat(report.counts().get("cat")).containsEntry("uninspected", 1L);
+  }
+
+  private Report buildReport(List<HistoryRecord> records) throws Exception {
     Path repository = directory.resolve("repository");
     ScriptedHistory.createRepository(repository);
     Path history =
         ScriptedHistory.writeHistory(
             directory.resolve("history"), 2L, records.toArray(HistoryRecord[]::new));
-    Report report =
-        ReportBuilder.buildReport(repository, List.of(history), ClockAssumptions.SINGLE_CLOCK);
-    assertThat(report.violationCount()).isZero();
-    assertThat(report.passed()).isEqualTo(expectedPass);
+    return ReportBuilder.buildReport(repository, List.of(history), ClockAssumptions.SINGLE_CLOCK);
   }
 
   @Test

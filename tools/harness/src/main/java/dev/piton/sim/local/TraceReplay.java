@@ -86,6 +86,7 @@ record TraceReplay(
   private Extent replayTrace(
       double readFraction, List<CounterSampler.Source> sources, BooleanSupplier isAborted)
       throws IOException, InterruptedException {
+    runner.finishInspections(); // Those of the warm-up.
     long startMicros = RunClock.readMicros() + START_DELAY_MICROS;
     long durationMicros = 0;
     long jobCount = 0;
@@ -125,6 +126,7 @@ record TraceReplay(
       // The last second's counters are sampled at its end.
       RunClock.sleepUntil(startMicros + (durationMicros / 1_000_000 + 1) * 1_000_000 + 100_000);
     }
+    runner.finishInspections();
     return new Extent(startMicros, durationMicros, jobCount);
   }
 }

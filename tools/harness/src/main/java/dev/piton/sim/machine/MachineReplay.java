@@ -44,7 +44,6 @@ import java.util.stream.IntStream;
  * talks only to the node on its own machine. A machine that is not a host records only counters.
  */
 public final class MachineReplay {
-  /** Includes the jobs that await inspection, which on a busy host can be those of minutes. */
   private static final int MAX_JOB_COUNT = 2000;
 
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(1);
@@ -61,6 +60,7 @@ public final class MachineReplay {
   /** A scrape takes the CPU time of half a checkout from the core that is being measured. */
   private static final long HOST_SCRAPE_PERIOD_SECONDS = 10;
 
+  private static final long LAST_SAMPLE_DELAY_MICROS = 1_500_000;
   private static final double CLOCK_TICKS_PER_SECOND = 100;
 
   private final MachineOptions options;
@@ -130,7 +130,7 @@ public final class MachineReplay {
                 + options.warmUp().toSeconds()
                 + " s of reads and merges unrelated to the trace, checked but not timed");
       }
-      RunClock.sleepUntil(machine.getEndMicros() + 1_500_000);
+      RunClock.sleepUntil(machine.getEndMicros() + LAST_SAMPLE_DELAY_MICROS);
       history.writeRecord(
           new End(
               machine.startMicros,
@@ -196,6 +196,8 @@ public final class MachineReplay {
         RunClock.sleepUntil(getEndMicros() + HistoryChecker.AUDIT_DELAY_MICROS);
         MainAudit.auditMain(client, history, firstSequence);
       }
+      RunClock.sleepUntil(getEndMicros() + LAST_SAMPLE_DELAY_MICROS);
+      runner.finishInspections();
       if (options.tarPeerCount() > 0) {
         // The peer's checkouts must not load the other machines' last jobs.
         RunClock.sleepUntil(getEndMicros() + HistoryChecker.AUDIT_DELAY_MICROS);
@@ -271,17 +273,18 @@ public final class MachineReplay {
   }
 
   /**
-   * Counts the whole machine, jobs included, but not the creation and removal of containers, or
-   * niced work such as the inspection of files.
+   * Counts the whole machine, jobs included, but not the creation and removal of containers, or the
+   * inspection of files.
    */
   private Map<String, Double> readMachineCounters(ProcessReadExecutor processes)
       throws IOException {
     // The first line is: cpu user nice system idle iowait irq softirq. See proc_stat(5).
     String[] fields = Files.readAllLines(Path.of("/proc/stat")).getFirst().split(" +", -1);
-    long ticks = IntStream.of(1, 3, 6, 7).mapToLong(index -> Long.parseLong(fields[index])).sum();
+    long ticks =
+        IntStream.of(1, 2, 3, 6, 7).mapToLong(index -> Long.parseLong(fields[index])).sum();
     // Ticks are coarser than the containers' time, and a counter that decreases means a restart.
     cpuSeconds =
-        Math.max(cpuSeconds, ticks / CLOCK_TICKS_PER_SECOND - processes.getContainerCpuSeconds());
+        Math.max(cpuSeconds, ticks / CLOCK_TICKS_PER_SECOND - processes.getOverheadCpuSeconds());
     return Map.of(Counters.CPU_SECONDS, cpuSeconds);
   }
 }

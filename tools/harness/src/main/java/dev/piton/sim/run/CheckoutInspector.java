@@ -21,9 +21,9 @@ import java.security.MessageDigest;
 import java.util.Set;
 
 /**
- * Hashes the files that a job wrote, and can delete them in the same walk. Every system call is
- * relative to an open directory, since resolving a deep path costs more than reading a small file.
- * It uses none of the code that wrote the files. Not thread-safe.
+ * Hashes the files that a benchmark's job wrote. Every system call is relative to an open
+ * directory, since resolving a deep path costs more than reading a small file. It uses none of the
+ * code that wrote the files. Not thread-safe.
  */
 public final class CheckoutInspector {
   private static final String METADATA_DIRECTORY = ".piton";
@@ -31,26 +31,15 @@ public final class CheckoutInspector {
 
   private final ByteBuffer buffer = ByteBuffer.allocate(1 << 16);
   private final ContentDigest digest;
-  private final boolean deletesEntries;
-  private final Runnable beforeEntry;
 
-  private CheckoutInspector(ContentDigest digest, boolean deletesEntries, Runnable beforeEntry) {
+  private CheckoutInspector(ContentDigest digest) {
     this.digest = digest;
-    this.deletesEntries = deletesEntries;
-    this.beforeEntry = beforeEntry;
   }
 
   /** Adds the files under {@code directory}, each as {@code prefix} and its relative path. */
   public static void digestDirectory(Path directory, String prefix, ContentDigest digest)
       throws IOException {
-    new CheckoutInspector(digest, false, () -> {}).visitRoot(directory, prefix);
-  }
-
-  /** Returns the digest of the files under {@code directory}, and deletes them. */
-  static ContentDigest consumeDirectory(Path directory, Runnable beforeEntry) throws IOException {
-    ContentDigest digest = new ContentDigest();
-    new CheckoutInspector(digest, true, beforeEntry).visitRoot(directory, "");
-    return digest;
+    new CheckoutInspector(digest).visitRoot(directory, prefix);
   }
 
   private void visitRoot(Path root, String prefix) throws IOException {
@@ -65,7 +54,6 @@ public final class CheckoutInspector {
   private void visitDirectory(SecureDirectoryStream<Path> directory, String prefix)
       throws IOException {
     for (Path child : directory) {
-      beforeEntry.run();
       visitEntry(directory, child, prefix);
     }
   }
@@ -84,9 +72,6 @@ public final class CheckoutInspector {
             directory.newDirectoryStream(name, NOFOLLOW_LINKS)) {
           visitDirectory(subdirectory, path + "/");
         }
-        if (deletesEntries) {
-          directory.deleteDirectory(name);
-        }
       }
       return;
     }
@@ -100,9 +85,6 @@ public final class CheckoutInspector {
           isExecutable ? Mode.EXECUTABLE : Mode.FILE,
           hashFile(directory, name, attributes.size()),
           attributes.size());
-    }
-    if (deletesEntries) {
-      directory.deleteFile(name);
     }
   }
 

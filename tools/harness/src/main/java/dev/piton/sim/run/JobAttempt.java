@@ -6,6 +6,8 @@ import dev.piton.sim.history.HistoryRecord.Call;
 import dev.piton.sim.history.HistoryRecord.Phase;
 import dev.piton.sim.history.Outcome;
 import dev.piton.sim.trace.TraceEvent;
+import java.util.Objects;
+import java.util.concurrent.CancellationException;
 import org.jspecify.annotations.Nullable;
 
 /** The start of one job, from which its {@link Call} is made once it ends. */
@@ -61,12 +63,23 @@ final class JobAttempt {
     return classifyFailure(failure);
   }
 
+  /** Returns the call of a job that succeeded, and whose files have no digest. */
+  Call failInspection(Call call, Throwable failure) {
+    Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
+    return cause instanceof CancellationException
+        ? finishCall(call.endMicros(), Outcome.UNINSPECTED, null)
+        : finishCall(call.endMicros(), Outcome.FAILED, cause.getMessage());
+  }
+
   Call classifyFailure(Exception failure) {
     if (failure instanceof InterruptedException || Thread.currentThread().isInterrupted()) {
       return finishCall(Outcome.TIMEOUT, "no response and no error long after the load ended");
     }
     if (failure instanceof ProcessReadExecutor.RejectedException) {
       return finishCall(Outcome.REJECTED, failure.getMessage());
+    }
+    if (failure instanceof ProcessReadExecutor.DiskFullException) {
+      return finishCall(Outcome.NOT_SENT, failure.getMessage());
     }
     if (!(failure instanceof PitonException error)) {
       return finishCall(Outcome.FAILED, failure.toString());

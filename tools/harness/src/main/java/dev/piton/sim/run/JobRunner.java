@@ -59,26 +59,39 @@ public final class JobRunner {
     knownChangesets.skipRange(afterSequence, throughSequence);
   }
 
-  /** Returns how the job ended. An interrupt ends it as a timeout. */
+  /**
+   * Returns how the job ended. An interrupt ends it as a timeout. The history may get its record as
+   * late as {@link #finishInspections}.
+   */
   public Outcome runJob(SimulatedHost host, TraceEvent.Job job, Phase phase, long dueMicros) {
     JobAttempt attempt = new JobAttempt(host, job, phase, dueMicros);
     Repository repository = host.getRepository();
     Job record =
         repository == null
-            ? createUnsentRecord(attempt, job, "the host is down")
+            ? recordJob(createUnsentRecord(attempt, job, "the host is down"))
             : switch (job) {
-              case TraceEvent.Read read -> reads.runRead(attempt, repository, read);
+              case TraceEvent.Read read ->
+                  reads.runRead(attempt, repository, read, history::writeRecord);
               case TraceEvent.Merge merge ->
-                  merges.runMerge(attempt, repository, merge, () -> listHostsFrom(host));
-              case TraceEvent.Watch watch -> runWatch(attempt, watch);
+                  recordJob(merges.runMerge(attempt, repository, merge, () -> listHostsFrom(host)));
+              case TraceEvent.Watch watch -> recordJob(runWatch(attempt, watch));
             };
     Position position = record.position();
     if (position != null && position.changeset() != null) {
       host.observeSequence(position.sequence());
       knownChangesets.addId(position.sequence(), ChangesetId.parse(position.changeset()));
     }
-    history.writeRecord(record);
     return record.call().outcome();
+  }
+
+  private Job recordJob(Job record) {
+    history.writeRecord(record);
+    return record;
+  }
+
+  /** Returns once the history has every job that has ended. No job may run. */
+  public void finishInspections() throws IOException, InterruptedException {
+    reads.reads().finishInspections();
   }
 
   /** Replaces the node of {@code host}, whose jobs have ended, and records that. */

@@ -8,13 +8,12 @@ import dev.piton.model.ChangesetId;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.sim.SimJson;
-import dev.piton.sim.history.ContentDigest;
 import dev.piton.sim.history.HistoryRecord.Position;
 import dev.piton.sim.trace.Operation;
 import dev.piton.sim.trace.ReadPlan;
 import dev.piton.sim.trace.TraceEvent;
 import java.io.IOException;
-import java.io.InputStream;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -23,27 +22,23 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
  * Runs each read as a {@code piton} process, timed until it exits. A checkout writes real files
- * into a new directory. They are hashed and deleted afterwards, at the lowest priority and while no
- * job runs. Priority alone is not enough: Linux's autogroups apply it only among the processes of
- * one session.
+ * into a new directory, which an {@link OutputInspector} hashes and deletes afterwards.
  */
 public final class ProcessReadExecutor implements ReadExecutor, AutoCloseable {
   private static final int EXIT_ERROR = 1;
   private static final int EXIT_UNAVAILABLE = 4;
-  private static final long MAX_INSPECTION_DELAY_MICROS = 20_000_000;
-  private static final Duration IDLE_POLL_INTERVAL = Duration.ofMillis(10);
+  private static final Duration INSPECTION_TIMEOUT = Duration.ofMinutes(10);
+
+  /** Room for a few of the largest jobs. */
+  private static final long DISK_RESERVE_BYTES = 4L << 30;
 
   /**
    * Takes the executable, the revision and the paths. A read that fails with EIO is an explicit
@@ -76,17 +71,19 @@ public final class ProcessReadExecutor implements ReadExecutor, AutoCloseable {
     }
   }
 
-  /** A large job has hashed what it read. Its files go at once, before the kernel writes them. */
-  private record LargeInspection(LargeJob.Result result, Path jobDirectory) implements Inspection {
+  /** The job did not start, because the output of earlier ones has filled the disk. */
+  static final class DiskFullException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    DiskFullException(long reserveBytes) {
+      super("the simulator's work directory has less than reserve_bytes=" + reserveBytes);
+    }
+  }
+
+  /** A large job has hashed what it read. */
+  private record LargeInspection(LargeJob.Result result) implements Inspection {
     @Override
-    public Response inspectResponse() throws IOException, InterruptedException {
-      Process removal =
-          new ProcessBuilder("nice", "-n", "19", "rm", "-rf", "--", jobDirectory.toString())
-              .redirectError(ProcessBuilder.Redirect.INHERIT)
-              .start();
-      if (removal.waitFor() != 0) {
-        throw new IOException("cannot delete directory=" + jobDirectory);
-      }
+    public Response inspectResponse() {
       return result.response();
     }
 
@@ -106,19 +103,10 @@ public final class ProcessReadExecutor implements ReadExecutor, AutoCloseable {
   private final List<String> sharedEnvironment;
   private final ProcessSpawner spawner = new ProcessSpawner();
   private final Path workDirectory;
-  private final AtomicInteger runningJobCount = new AtomicInteger();
   private final AtomicLong jobCounter = new AtomicLong();
-  private final ExecutorService inspectors =
-      Executors.newFixedThreadPool(
-          Math.max(1, Runtime.getRuntime().availableProcessors() / 4),
-          task ->
-              Thread.ofPlatform()
-                  .daemon()
-                  .name("inspector")
-                  .unstarted(() -> {
-                    lowerThreadPriority();
-                    task.run();
-                  }));
+  private final OutputInspector inspector;
+  private final FileStore disk;
+  private final long reserveBytes;
 
   /**
    * Creates {@code workDirectory}, which {@link #close} deletes. Jobs run {@code executable}, with
@@ -144,6 +132,11 @@ public final class ProcessReadExecutor implements ReadExecutor, AutoCloseable {
             .map(entry -> entry.getKey() + "=" + entry.getValue())
             .toList();
     this.workDirectory = Files.createDirectories(workDirectory).toRealPath();
+    disk = Files.getFileStore(this.workDirectory);
+    reserveBytes = Math.min(DISK_RESERVE_BYTES, disk.getUsableSpace() / 4);
+    inspector =
+        new OutputInspector(
+            NativeTools.findHome(simulator).resolve("libexec/piton-inspect"), this.workDirectory);
     if (container != null
         && runCommand(container, List.of("/bin/sh", "-c", ":"), "", this.workDirectory) != 0) {
       throw PitonException.invalidRequest(
@@ -151,9 +144,14 @@ public final class ProcessReadExecutor implements ReadExecutor, AutoCloseable {
     }
   }
 
-  /** Returns the CPU time that went into creating and removing containers. */
-  public double getContainerCpuSeconds() {
-    return container == null ? 0 : spawner.getOwnCpuSeconds();
+  /** Returns the CPU time that went into containers, and into hashing and deleting files. */
+  public double getOverheadCpuSeconds() {
+    return inspector.getCpuSeconds() + (container == null ? 0 : spawner.getOwnCpuSeconds());
+  }
+
+  @Override
+  public void finishInspections() throws IOException, InterruptedException {
+    inspector.finishRequests(INSPECTION_TIMEOUT);
   }
 
   private int runCommand(
@@ -176,6 +174,9 @@ public final class ProcessReadExecutor implements ReadExecutor, AutoCloseable {
   public Inspection runRead(
       SimulatedHost host, Repository repository, TraceEvent.Read read, @Nullable ChangesetId pinned)
       throws IOException, InterruptedException {
+    if (disk.getUsableSpace() < reserveBytes) {
+      throw new DiskFullException(reserveBytes);
+    }
     Path jobDirectory = createJobDirectory();
     ReadPlan plan = read.plan();
     List<String> command =
@@ -192,26 +193,23 @@ public final class ProcessReadExecutor implements ReadExecutor, AutoCloseable {
         container == null && plan != null && plan.via().isMount()
             ? JobContainer.of(simulator, executable)
             : container;
-    int exitCode;
-    runningJobCount.incrementAndGet();
-    try {
-      exitCode =
-          runCommand(
-              jobContainer,
-              plan == null ? command : LargeJob.wrapCommand(simulator, plan, read.paths(), command),
-              host.getUrl(),
-              jobDirectory);
-    } finally {
-      runningJobCount.decrementAndGet();
+    int exitCode =
+        runCommand(
+            jobContainer,
+            plan == null ? command : LargeJob.wrapCommand(simulator, plan, read.paths(), command),
+            host.getUrl(),
+            jobDirectory);
+    if (exitCode == 0 && plan == null) {
+      return new SmallInspection(read.operation(), jobDirectory);
     }
     if (exitCode == 0) {
-      return plan == null
-          ? () -> inspectAtLowPriority(read.operation(), jobDirectory)
-          : new LargeInspection(
-              LargeJob.readResult(jobDirectory.resolve(ProcessSpawner.OUTPUT_FILE)), jobDirectory);
+      LargeJob.Result result =
+          LargeJob.readResult(jobDirectory.resolve(ProcessSpawner.OUTPUT_FILE));
+      inspector.deleteDirectory(jobDirectory);
+      return new LargeInspection(result);
     }
     String message = readError(jobDirectory);
-    FileOperations.deleteRecursively(jobDirectory);
+    inspector.deleteDirectory(jobDirectory);
     switch (exitCode) {
       case EXIT_UNAVAILABLE -> throw PitonException.unavailable(message);
       case EXIT_ERROR -> throw new RejectedException(message);
@@ -294,42 +292,27 @@ public final class ProcessReadExecutor implements ReadExecutor, AutoCloseable {
         : plan.via().isMount() ? "mount" : "checkout";
   }
 
-  /** The deadline keeps a host that is never idle from filling its disk. */
-  private void waitUntilIdle(long deadlineMicros) {
-    while (runningJobCount.get() > 0 && RunClock.readMicros() < deadlineMicros) {
-      LockSupport.parkNanos(IDLE_POLL_INTERVAL.toNanos());
-    }
-  }
+  private final class SmallInspection implements Inspection {
+    private final Operation operation;
+    private final Path jobDirectory;
 
-  private Response inspectAtLowPriority(Operation operation, Path jobDirectory)
-      throws IOException, InterruptedException {
-    long deadlineMicros = RunClock.readMicros() + MAX_INSPECTION_DELAY_MICROS;
-    Runnable yieldToJobs = () -> waitUntilIdle(deadlineMicros);
-    try {
-      return inspectors
-          .submit(() -> {
-            try {
-              yieldToJobs.run();
-              return inspectJob(operation, jobDirectory, yieldToJobs);
-            } finally {
-              FileOperations.deleteRecursively(jobDirectory, yieldToJobs);
-            }
-          })
-          .get();
-    } catch (ExecutionException e) {
-      throw new IOException("cannot inspect the job's output: " + e.getCause(), e);
+    SmallInspection(Operation operation, Path jobDirectory) {
+      this.operation = operation;
+      this.jobDirectory = jobDirectory;
     }
-  }
 
-  private static Response inspectJob(Operation operation, Path jobDirectory, Runnable yieldToJobs)
-      throws IOException {
-    Path output = jobDirectory.resolve(ProcessSpawner.OUTPUT_FILE);
-    if (operation == Operation.CAT) {
-      return new Response(null, hashFile(output, Files.size(output)), 1, Files.size(output), null);
-    }
-    JsonNode json = SimJson.MAPPER.readTree(output);
-    Position position = toPosition(json);
-    if (operation == Operation.BLAME) {
+    @Override
+    public Response inspectResponse() throws IOException {
+      if (operation == Operation.CAT) {
+        return new Response(null, 0, 0, 0, null);
+      }
+      JsonNode json =
+          SimJson.MAPPER.readTree(
+              Files.readAllBytes(jobDirectory.resolve(ProcessSpawner.OUTPUT_FILE)));
+      if (operation != Operation.BLAME) {
+        return new Response(toPosition(json), 0, 0, 0, null);
+      }
+      inspector.deleteDirectory(jobDirectory);
       long[] ranges =
           json.required("ranges")
               .valueStream()
@@ -338,12 +321,21 @@ public final class ProcessReadExecutor implements ReadExecutor, AutoCloseable {
                       range.required("line_count").longValue(),
                       range.required("sequence").longValue()))
               .toArray();
-      return new Response(position, 0, 0, 0, ranges);
+      return new Response(toPosition(json), 0, 0, 0, ranges);
     }
-    ContentDigest digest =
-        CheckoutInspector.consumeDirectory(jobDirectory.resolve(LargeJob.DIRECTORY), yieldToJobs);
-    return new Response(
-        position, digest.getSum(), digest.getFileCount(), digest.getSizeBytes(), null);
+
+    @Override
+    public CompletableFuture<Response> inspectFiles(Response response) throws IOException {
+      if (operation == Operation.BLAME) {
+        return CompletableFuture.completedFuture(response);
+      }
+      CompletableFuture<OutputInspector.Content> content =
+          operation == Operation.CAT
+              ? inspector.consumeFile(jobDirectory, ProcessSpawner.OUTPUT_FILE)
+              : inspector.consumeTree(jobDirectory, LargeJob.DIRECTORY);
+      return content.thenApply(files ->
+          new Response(response.tip(), files.digest(), files.fileCount(), files.sizeBytes(), null));
+    }
   }
 
   static Position toPosition(JsonNode json) {
@@ -351,34 +343,10 @@ public final class ProcessReadExecutor implements ReadExecutor, AutoCloseable {
         json.required("sequence").longValue(), json.required("changeset").stringValue());
   }
 
-  private static long hashFile(Path file, long sizeBytes) throws IOException {
-    try (InputStream content = Files.newInputStream(file)) {
-      return ContentDigest.hashContent(content, sizeBytes);
-    }
-  }
-
-  /**
-   * The JVM ignores Java's thread priorities on Linux, where a thread has a nice value of its own.
-   */
-  private static void lowerThreadPriority() {
-    try {
-      String threadId =
-          Files.readSymbolicLink(Path.of("/proc/thread-self")).getFileName().toString();
-      new ProcessBuilder("renice", "-n", "19", "-p", threadId)
-          .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-          .start()
-          .waitFor();
-    } catch (IOException _) {
-      // Without renice the inspection competes with jobs, which only makes the figures worse.
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-    }
-  }
-
   @Override
   public void close() throws IOException {
     spawner.close();
-    inspectors.shutdownNow();
+    inspector.close();
     FileOperations.deleteRecursively(workDirectory);
   }
 }

@@ -6,6 +6,7 @@ import dev.piton.sim.history.HistoryRecord;
 import dev.piton.sim.history.HistoryRecord.Position;
 import dev.piton.sim.trace.TraceEvent;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One way of running checkouts, cats and blames. Thread-safe. */
@@ -26,6 +27,14 @@ public interface ReadExecutor {
   interface Inspection {
     Response inspectResponse() throws IOException, InterruptedException;
 
+    /**
+     * Adds the content of the job's files to the result of {@link #inspectResponse}. The future is
+     * cancelled if they are never inspected.
+     */
+    default CompletableFuture<Response> inspectFiles(Response response) throws IOException {
+      return CompletableFuture.completedFuture(response);
+    }
+
     /** Returns the times of a job that measured them itself. */
     default LargeJob.@Nullable Result findResult() {
       return null;
@@ -41,4 +50,7 @@ public interface ReadExecutor {
   Inspection runRead(
       SimulatedHost host, Repository repository, TraceEvent.Read read, @Nullable ChangesetId pinned)
       throws IOException, InterruptedException;
+
+  /** Returns once every result of {@link Inspection#inspectFiles} is done. No read may run. */
+  default void finishInspections() throws IOException, InterruptedException {}
 }

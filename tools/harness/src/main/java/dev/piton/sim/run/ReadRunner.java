@@ -9,11 +9,19 @@ import dev.piton.sim.history.HistoryRecord.Read;
 import dev.piton.sim.history.Outcome;
 import dev.piton.sim.trace.TraceEvent;
 import java.io.IOException;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Runs checkouts, cats, blames and large jobs. Thread-safe. */
 record ReadRunner(ReadExecutor reads, KnownChangesets knownChangesets) {
-  Read runRead(JobAttempt attempt, Repository repository, TraceEvent.Read read) {
+  /**
+   * Returns the read as it is known when the job ends, which may lack the content of its files.
+   *
+   * @param recorder gets the final record once, perhaps later and on another thread
+   */
+  Read runRead(
+      JobAttempt attempt, Repository repository, TraceEvent.Read read, Consumer<Read> recorder) {
     Long pinned = findPinnedSequence(attempt, read);
     try {
       attempt.getHost().waitUntilResumed();
@@ -33,19 +41,34 @@ record ReadRunner(ReadExecutor reads, KnownChangesets knownChangesets) {
           pinned == null || response.tip() != null
               ? response.tip()
               : new Position(pinned, String.valueOf(pinnedId));
-      return new Read(
-          call,
-          read.operation(),
-          read.paths(),
-          pinned,
-          position,
-          response.digest(),
-          response.fileCount(),
-          response.sizeBytes(),
-          response.blameRanges(),
-          createLarge(read, result == null ? 0 : result.endMicros() - result.readyMicros()));
+      Large large =
+          createLarge(read, result == null ? 0 : result.endMicros() - result.readyMicros());
+      BiFunction<Call, ReadExecutor.Response, Read> toRecord =
+          (finalCall, content) ->
+              new Read(
+                  finalCall,
+                  read.operation(),
+                  read.paths(),
+                  pinned,
+                  position,
+                  content.digest(),
+                  content.fileCount(),
+                  content.sizeBytes(),
+                  content.blameRanges(),
+                  large);
+      var _ =
+          inspection
+              .inspectFiles(response)
+              .handle((content, failure) ->
+                  failure == null
+                      ? toRecord.apply(call, content)
+                      : toRecord.apply(attempt.failInspection(call, failure), response))
+              .thenAccept(recorder);
+      return toRecord.apply(call, response);
     } catch (IOException | InterruptedException | RuntimeException e) {
-      return createFailedRead(attempt.failCall(repository, e, false), read, pinned);
+      Read failed = createFailedRead(attempt.failCall(repository, e, false), read, pinned);
+      recorder.accept(failed);
+      return failed;
     }
   }
 

@@ -25,9 +25,6 @@ public final class Replay implements AutoCloseable {
   private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration CANCEL_TIMEOUT = Duration.ofSeconds(10);
 
-  /** Each may hold 1 GB of disk until its files are deleted. */
-  private static final int MAX_LARGE_JOBS_PER_HOST = 16;
-
   /** Stops a host's node and deletes its state. Returns once the new node is ready. */
   public interface HostReplacer {
     void replaceHost(SimulatedHost host) throws IOException, InterruptedException;
@@ -35,8 +32,6 @@ public final class Replay implements AutoCloseable {
 
   /** A node, which several hosts of the trace may share. */
   private static final class Machine {
-    final Semaphore largeJobPermits = new Semaphore(MAX_LARGE_JOBS_PER_HOST);
-
     /** Jobs and replacements that may not have ended. */
     final List<CompletableFuture<?>> tasks = new ArrayList<>();
 
@@ -66,9 +61,8 @@ public final class Replay implements AutoCloseable {
 
   /** Blocks until the job is due, and starts it. It waits for a replacement of its host. */
   public void startJob(SimulatedHost host, TraceEvent.Job tracedJob) throws InterruptedException {
-    boolean isLarge = tracedJob.operation() == Operation.LARGE;
     TraceEvent.Job job =
-        isLarge
+        tracedJob.operation() == Operation.LARGE
                 && largeJobAccess != null
                 && tracedJob instanceof TraceEvent.Read read
                 && read.plan() != null
@@ -79,9 +73,6 @@ public final class Replay implements AutoCloseable {
     Machine machine = getMachine(host);
     if (!permits.tryAcquire()) {
       runner.skipJob(host, job, dueMicros, "the load generator has too many jobs in flight");
-    } else if (isLarge && !machine.largeJobPermits.tryAcquire()) {
-      permits.release();
-      runner.skipJob(host, job, dueMicros, "the host has too many large jobs in flight");
     } else {
       var _ =
           startTask(
@@ -92,7 +83,6 @@ public final class Replay implements AutoCloseable {
                   runner.runJob(host, job, Phase.REPLAY, dueMicros);
                 } finally {
                   permits.release();
-                  machine.largeJobPermits.release(isLarge ? 1 : 0);
                 }
               });
     }
