@@ -26,6 +26,14 @@ start_lane() {
   if [ "$(nproc)" -ge 8 ]; then phase_pids="$phase_pids $!"; else wait "$!" || true; fi
 }
 
+# Prints the start of Maven's summaries of failed tests, for a viewer that shows only the end of the output.
+print_test_failures() {
+  awk '$2 == "FAILED" { print $1 }' "$phase_directory/summary" | while read -r name; do
+    awk '/^\[ERROR\] (Failures|Errors): *$/ { is_summary = 1 } /^\[(INFO|ERROR)\] *(Tests run:.*)?$/ || /^==== / { is_summary = 0 }
+      is_summary && NF' "$phase_directory/$name.log"
+  done | awk '/^\[ERROR\]   / { is_repeated = seen[$0]++ } !is_repeated' | cut -c 1-400 | head -n 45
+}
+
 # Waits for every lane, prints the logs, failed ones last, and returns whether every phase passed.
 finish_phases() {
   for pid in $phase_pids; do wait "$pid" || true; done
@@ -37,5 +45,6 @@ finish_phases() {
   done
   printf '\n==== Phases, %d s in all\n' "$(($(date +%s) - first_start_time))"
   cat "$phase_directory/summary"
+  print_test_failures
   ! grep -q FAILED "$phase_directory/summary"
 }

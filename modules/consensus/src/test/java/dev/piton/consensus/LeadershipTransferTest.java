@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.consensus.ConsensusException.Reason;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -30,6 +31,29 @@ class LeadershipTransferTest {
 
       assertThat(awaitFailure(transfer)).isEqualTo(Reason.INVALID_REQUEST);
       assertThat(awaitFailure(leader.log.transferLeadership(null))).isNull();
+    }
+  }
+
+  /** The target receives the order to start an election, but its requests for votes are lost. */
+  @Test
+  void transferWhoseTargetLosesItsElectionCanBeRepeated() throws Exception {
+    try (var cluster = new RaftTestCluster(directory, 3)) {
+      cluster.electionTimeout = Duration.ofSeconds(2);
+      RaftTestNode leader = cluster.startAll();
+      RaftTestNode target = cluster.listOthers(leader).getFirst();
+      cluster.commitValue("value");
+      cluster.nodes.forEach(RaftTestCluster::readValues);
+      cluster.nodes.forEach(node -> cluster.getLink(target, node).stalled = true);
+
+      assertThat(awaitFailure(leader.log.transferLeadership(target.id)))
+          .isEqualTo(Reason.UNAVAILABLE);
+
+      cluster.healPartitions();
+      waitUntil(
+          "a repeated transfer",
+          () -> awaitFailure(cluster.waitForLeader().log.transferLeadership(target.id)) == null);
+      assertThat(readValues(RaftTestCluster.waitForLeader(List.of(target))))
+          .containsExactly("value");
     }
   }
 

@@ -6,7 +6,9 @@ import dev.piton.consensus.ReplicatedLog;
 import dev.piton.model.PitonException;
 import dev.piton.server.endpoint.NodeStatus;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -27,17 +29,27 @@ public final class LeadershipHandover implements AutoCloseable {
   /** Limits the rotation if the work of leading is what makes each store lag. */
   private static final Duration MIN_LAG_HANDOVER_INTERVAL = Duration.ofSeconds(30);
 
+  /** The other stores. */
+  public interface Peers {
+    Set<String> getNames();
+
+    /** Returns the status of each of the named peers that responds. */
+    List<NodeStatus> readStatuses(Collection<String> names);
+
+    /** Returns whether this store is in the configured region of the leader. */
+    boolean isInLeaderRegion();
+  }
+
   private final ReplicatedLog log;
   private final Supplier<NodeStatus> statusSource;
-  private final StorePeers peers;
+  private final Peers peers;
   private final Thread monitor;
   private volatile boolean isStopping;
 
   /** Only {@link #monitor} uses it. */
   private Deadline nextLagHandover = Deadline.after(Duration.ZERO);
 
-  public LeadershipHandover(
-      ReplicatedLog log, StorePeers peers, Supplier<NodeStatus> statusSource) {
+  public LeadershipHandover(ReplicatedLog log, Peers peers, Supplier<NodeStatus> statusSource) {
     this.log = log;
     this.statusSource = statusSource;
     this.peers = peers;
@@ -98,7 +110,7 @@ public final class LeadershipHandover implements AutoCloseable {
       LOG.warn("{}; handing leadership to any store", reason.getDescription());
     }
     for (String name : reason.selectSuccessors(status, peerStatuses)) {
-      if (statusSource.get().leader()) {
+      if (isStillDue(reason)) {
         // Logged afterwards, because the log file may be on the stalled disk.
         transferLeadership(name);
         LOG.warn("{}; handing leadership to store={}", reason.getDescription(), name);
@@ -107,6 +119,16 @@ public final class LeadershipHandover implements AutoCloseable {
         }
       }
     }
+  }
+
+  /**
+   * A reason may end while the peers respond: a new cluster's leader is not ready until it has a
+   * history. A lag is exempt, since it ends with each slow write.
+   */
+  private boolean isStillDue(HandoverReason reason) {
+    NodeStatus status = statusSource.get();
+    return status.leader()
+        && (reason == HandoverReason.COMMIT_LAG || HandoverReason.findReason(status).isPresent());
   }
 
   @Override

@@ -26,7 +26,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 
 /** Clients of the other stores. Thread-safe. */
-public final class StorePeers implements AutoCloseable {
+public final class StorePeers implements LeadershipHandover.Peers, AutoCloseable {
   /**
    * Below the time that a central cache waits for a store, so that the store's own error arrives.
    */
@@ -67,7 +67,8 @@ public final class StorePeers implements AutoCloseable {
         .forEach(PitonClient::probeNodes);
   }
 
-  Set<String> getNames() {
+  @Override
+  public Set<String> getNames() {
     return Collections.unmodifiableSet(clients.keySet());
   }
 
@@ -89,7 +90,8 @@ public final class StorePeers implements AutoCloseable {
     return StoreLayout.of(voterNames, regions);
   }
 
-  boolean isInLeaderRegion() {
+  @Override
+  public boolean isInLeaderRegion() {
     NodeConfig current = config;
     return Objects.equals(current.getRaft().leaderRegion(), current.region());
   }
@@ -107,8 +109,9 @@ public final class StorePeers implements AutoCloseable {
     return client;
   }
 
-  /** Returns the status of each of the named peers that responds. They are asked in parallel. */
-  List<NodeStatus> readStatuses(Collection<String> names) {
+  /** The peers are asked in parallel. */
+  @Override
+  public List<NodeStatus> readStatuses(Collection<String> names) {
     List<Future<NodeStatus>> responses;
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       responses =

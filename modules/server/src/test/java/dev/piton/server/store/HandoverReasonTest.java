@@ -58,7 +58,7 @@ class HandoverReasonTest {
     return HandoverReason.findReason(leader).orElseThrow().selectSuccessors(leader, List.of(peers));
   }
 
-  private static NodeStatus createHealthy(String name) {
+  static NodeStatus createHealthy(String name) {
     return createStore(name, 0, 0, 0);
   }
 

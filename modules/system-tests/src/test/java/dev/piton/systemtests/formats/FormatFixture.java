@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.piton.cluster.ClusterShape;
 import dev.piton.cluster.LocalCluster;
 import dev.piton.cluster.LocalNode;
-import dev.piton.cluster.NodeLauncher;
 import dev.piton.consensus.Voter;
 import dev.piton.consensus.transport.AddressBook;
 import dev.piton.io.FileOperations;
@@ -119,7 +118,7 @@ final class FormatFixture {
     }
     LocalNode store = restored.getNode("store-0");
     try {
-      restored.start(NodeLauncher.of(Distribution.getExecutable()));
+      restored.start(Distribution.createLauncher());
       uploadBlob(new HttpApi(store.url().toString(), restored.getToken()), TEXT_AFTER_SNAPSHOT);
     } finally {
       restored.kill();

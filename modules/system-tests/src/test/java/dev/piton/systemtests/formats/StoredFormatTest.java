@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.piton.cluster.ClusterShape;
 import dev.piton.cluster.LocalCluster;
 import dev.piton.cluster.LocalNode;
-import dev.piton.cluster.NodeLauncher;
 import dev.piton.config.Role;
 import dev.piton.io.FileOperations;
 import dev.piton.model.Digest;
@@ -105,7 +104,7 @@ class StoredFormatTest {
       Files.writeString(file, Files.readString(file).replace(newEpoch, epoch));
     }
     try {
-      cluster.start(NodeLauncher.of(Distribution.getExecutable()));
+      cluster.start(Distribution.createLauncher());
       for (int index = 0; index < 2; index++) {
         createCommand("backup", backup)
             .withVariable("PITON_URL", store.url())
@@ -190,7 +189,7 @@ class StoredFormatTest {
       throws Exception {
     RecordedResponses responses = RecordedResponses.readFrom(directory.resolve("responses.json"));
     try {
-      cluster.start(NodeLauncher.of(Distribution.getExecutable()));
+      cluster.start(Distribution.createLauncher());
       HttpApi api = new HttpApi(cluster.getNode("store-0").url().toString(), cluster.getToken());
       responses.assertRepeatedBy(api);
       JsonNode imported = api.getJson("/v1/show?rev=2");

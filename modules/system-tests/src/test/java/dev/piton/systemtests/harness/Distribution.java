@@ -2,8 +2,11 @@ package dev.piton.systemtests.harness;
 
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.piton.cluster.NodeLauncher;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 
 /** The distribution of this checkout, which is built once if it is stale. */
 public final class Distribution {
@@ -40,6 +43,28 @@ public final class Distribution {
             .runSuccessfully()
             .getStdout()
             .strip());
+  }
+
+  /** Returns a launcher of nodes with {@link #getShortLivedOptions}. */
+  public static NodeLauncher createLauncher() {
+    Map<String, String> environment = new HashMap<>(System.getenv());
+    environment.put("PITON_JAVA_OPTIONS", getShortLivedOptions());
+    return new NodeLauncher(getExecutable(), environment);
+  }
+
+  /**
+   * Returns the JVM options of a small machine, which save a third of a short-lived cluster's CPU
+   * time; see journal/flaky-tests.md.
+   */
+  static String getShortLivedOptions() {
+    Path directory = getHome().resolve("lib/jvm");
+    String options =
+        "-XX:ActiveProcessorCount=" + Math.min(4, Runtime.getRuntime().availableProcessors());
+    // The launcher splits the options at whitespace.
+    return directory.toString().contains(" ")
+        ? options
+        : "%s @%2$s/few-cores.options @%2$s/resident-few-cores.options -XX:-UseTransparentHugePages"
+            .formatted(options, directory);
   }
 
   public static Path getExecutable() {

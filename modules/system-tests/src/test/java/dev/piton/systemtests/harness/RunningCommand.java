@@ -2,21 +2,25 @@ package dev.piton.systemtests.harness;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.piton.io.FileOperations;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** A started process whose standard streams are files. Closing kills it. */
 public final class RunningCommand implements AutoCloseable {
+  private static final Set<RunningCommand> OPEN_COMMANDS = ConcurrentHashMap.newKeySet();
+
   private final Process process;
   private final String commandLine;
-  private final ScratchDirectory streams;
+  private final Path streams;
   private final Duration timeout;
 
-  private RunningCommand(
-      Process process, String commandLine, ScratchDirectory streams, Duration timeout) {
+  private RunningCommand(Process process, String commandLine, Path streams, Duration timeout) {
     this.process = process;
     this.commandLine = commandLine;
     this.streams = streams;
@@ -24,19 +28,24 @@ public final class RunningCommand implements AutoCloseable {
   }
 
   static RunningCommand start(ProcessBuilder builder, byte[] input, Duration timeout) {
-    ScratchDirectory streams = ScratchDirectory.create();
     try {
-      Path directory = streams.getPath();
+      Path directory = Files.createTempDirectory(ScratchDirectory.getShared().getPath(), "streams");
       builder
           .redirectInput(Files.write(directory.resolve("stdin"), input).toFile())
           .redirectOutput(directory.resolve("stdout").toFile())
           .redirectError(directory.resolve("stderr").toFile());
-      return new RunningCommand(
-          builder.start(), String.join(" ", builder.command()), streams, timeout);
+      RunningCommand command =
+          new RunningCommand(
+              builder.start(), String.join(" ", builder.command()), directory, timeout);
+      OPEN_COMMANDS.add(command);
+      return command;
     } catch (IOException e) {
-      streams.close();
       throw new UncheckedIOException(e);
     }
+  }
+
+  static void closeAll() {
+    OPEN_COMMANDS.forEach(RunningCommand::close);
   }
 
   public ProcessHandle getHandle() {
@@ -69,7 +78,7 @@ public final class RunningCommand implements AutoCloseable {
 
   private byte[] readStream(String name) {
     try {
-      return Files.readAllBytes(streams.getPath().resolve(name));
+      return Files.readAllBytes(streams.resolve(name));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -78,6 +87,11 @@ public final class RunningCommand implements AutoCloseable {
   @Override
   public void close() {
     process.destroyForcibly().onExit().join();
-    streams.close();
+    OPEN_COMMANDS.remove(this);
+    try {
+      FileOperations.deleteRecursively(streams);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

@@ -5,11 +5,13 @@ import dev.piton.io.FileOperations;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -23,15 +25,22 @@ import tools.jackson.databind.json.JsonMapper;
  * <p>Starting takes seconds, so a test class shares one in an {@code @AutoClose static} field.
  */
 public final class TestCluster implements AutoCloseable {
+  /** A store logs a handover after the transfer, which takes at most 3 s. */
+  private static final Duration HANDOVER_LOG_TIMEOUT = Duration.ofSeconds(10);
+
+  private static final int MAX_HANDOVER_ATTEMPT_COUNT = 3;
+
   private final ScratchDirectory scratch = ScratchDirectory.create();
   private final Path directory = scratch.getPath().resolve("cluster");
+  private final String javaOptions;
   private volatile Path executable;
   private final Map<String, ProcessHandle> processes = new ConcurrentHashMap<>();
   private final AtomicInteger pathCount = new AtomicInteger();
   private volatile List<TestNode> nodes = List.of();
   private volatile String token = "";
 
-  private TestCluster(Path executable) {
+  private TestCluster(Path executable, String javaOptions) {
+    this.javaOptions = javaOptions;
     this.executable = executable;
   }
 
@@ -40,14 +49,21 @@ public final class TestCluster implements AutoCloseable {
     return startFrom(Distribution.getExecutable(), options);
   }
 
+  /** Starts a cluster for a heavy load, whose nodes use every core and the optimizing compiler. */
+  public static TestCluster startWithDefaultJvms(Object... options) {
+    return startNodes(new TestCluster(Distribution.getExecutable(), ""), options);
+  }
+
   /** Starts a cluster whose nodes and commands come from another distribution. */
   public static TestCluster startFrom(Path executable, Object... options) {
-    TestCluster cluster = new TestCluster(executable);
+    return startNodes(new TestCluster(executable, Distribution.getShortLivedOptions()), options);
+  }
+
+  private static TestCluster startNodes(TestCluster cluster, Object... options) {
     try {
       cluster.runClusterCommand("up", options);
       return cluster;
     } catch (RuntimeException | AssertionError e) {
-      cluster.createBareCommand("cluster", "down", cluster.directory).run();
       cluster.close();
       throw e;
     }
@@ -68,7 +84,10 @@ public final class TestCluster implements AutoCloseable {
     Object[] allArguments =
         Stream.concat(Stream.of("cluster", subcommand, directory), Stream.of(arguments)).toArray();
     CommandResult result =
-        createBareCommand(allArguments).withVariables(variables).runSuccessfully();
+        createBareCommand(allArguments)
+            .withVariable("PITON_JAVA_OPTIONS", javaOptions)
+            .withVariables(variables)
+            .runSuccessfully();
     JsonNode description = JsonMapper.shared().readTree(directory.resolve("cluster.json"));
     token = description.get("token").asString();
     List<TestNode> describedNodes = new ArrayList<>();
@@ -194,9 +213,62 @@ public final class TestCluster implements AutoCloseable {
   }
 
   public void waitForLogMessage(TestNode node, String message) {
-    Path log = directory.resolve("logs/" + node.name() + ".log");
+    Polling.waitUntil(node.name() + " to log " + message, () -> readLog(node).contains(message));
+  }
+
+  private String readLog(TestNode node) throws IOException {
+    return Files.readString(directory.resolve("logs/" + node.name() + ".log"));
+  }
+
+  /** Returns once {@code store} has led. A store that gets little CPU time may hand over again. */
+  public void transferLeadership(TestNode store) {
     Polling.waitUntil(
-        node.name() + " to log " + message, () -> Files.readString(log).contains(message));
+        store.name() + " to lead",
+        () -> {
+          CommandResult result = createCommand("store", "handover", store.name()).run();
+          if (result.exitCode() != 0) {
+            throw new IOException(result.stderr());
+          }
+          return findLeader().equals(store);
+        });
+  }
+
+  /** Begins or ends a fault. A repeated call renews it. */
+  public interface FaultSwitch {
+    void setFaulty(boolean isFaulty) throws IOException;
+  }
+
+  /**
+   * Makes {@code store} lead, begins the fault, and waits until the store has handed over with
+   * {@code message}. It fails if the store keeps leading. If the store has lost leadership before
+   * it noticed the fault, the fault ends and begins again.
+   */
+  public void waitForHandover(TestNode store, FaultSwitch fault, String message)
+      throws IOException {
+    for (int attemptCount = 1; ; attemptCount++) {
+      transferLeadership(store);
+      int offset = readLog(store).length();
+      Callable<Boolean> hasMessage = () -> readLog(store).indexOf(message, offset) >= 0;
+      Polling.waitUntil(
+          store.name() + " to log " + message,
+          () -> {
+            fault.setFaulty(true);
+            return hasMessage.call() || !isLeader(store);
+          });
+      try {
+        Polling.waitUntil(store.name() + " to log " + message, HANDOVER_LOG_TIMEOUT, hasMessage);
+        return;
+      } catch (AssertionError e) {
+        if (attemptCount == MAX_HANDOVER_ATTEMPT_COUNT) {
+          throw e;
+        }
+      }
+      fault.setFaulty(false);
+    }
+  }
+
+  private boolean isLeader(TestNode store) {
+    return isRunning(store) && getApi(store).getJson("/v1/status").path("leader").asBoolean();
   }
 
   /** Returns the only running store that leads. No store may be paused. */
@@ -205,20 +277,13 @@ public final class TestCluster implements AutoCloseable {
         "exactly one leader",
         Polling.DEFAULT_TIMEOUT,
         () -> {
-          List<TestNode> leaders =
-              getNodes("store").stream()
-                  .filter(store ->
-                      isRunning(store)
-                          && getApi(store).getJson("/v1/status").path("leader").asBoolean())
-                  .toList();
+          List<TestNode> leaders = getNodes("store").stream().filter(this::isLeader).toList();
           return leaders.size() == 1 ? Optional.of(leaders.getFirst()) : Optional.empty();
         });
   }
 
   @Override
   public void close() {
-    processes.values().forEach(ProcessHandle::destroyForcibly);
-    processes.values().forEach(Processes::waitForExit);
     scratch.close();
   }
 }

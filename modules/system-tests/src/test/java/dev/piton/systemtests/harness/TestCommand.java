@@ -7,7 +7,10 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
 
-/** Builds one process. It inherits the environment, except for Piton's own variables. */
+/**
+ * Builds one process. It inherits the environment, except for Piton's own variables, and shares a
+ * daemon only with the commands of its test class.
+ */
 public final class TestCommand {
   private final ProcessBuilder builder;
   private byte[] input = new byte[0];
@@ -21,7 +24,8 @@ public final class TestCommand {
     ProcessBuilder builder = new ProcessBuilder(program.toString());
     Arrays.stream(arguments).map(Object::toString).forEach(builder.command()::add);
     builder.environment().keySet().removeIf(name -> name.startsWith("PITON_"));
-    return new TestCommand(builder);
+    return new TestCommand(builder)
+        .withVariable("XDG_RUNTIME_DIR", ScratchDirectory.getShared().getPath());
   }
 
   public TestCommand inDirectory(Path workingDirectory) {

@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** One test's XDG_RUNTIME_DIR, and so the daemons that only this test started. */
 final class DaemonDirectory implements AutoCloseable {
@@ -36,18 +35,11 @@ final class DaemonDirectory implements AutoCloseable {
   }
 
   List<ProcessHandle> findDaemons() {
-    try (Stream<ProcessHandle> processes = ProcessHandle.allProcesses()) {
-      return processes
-          .filter(process ->
-              process.info().commandLine().orElse("").contains(" --daemon " + getPath() + "/"))
-          .filter(Processes::isRunning)
-          .toList();
-    }
+    return Processes.findByCommandLine(" --daemon " + getPath() + "/");
   }
 
   @Override
   public void close() {
-    findDaemons().forEach(ProcessHandle::destroyForcibly);
     scratch.close();
   }
 }

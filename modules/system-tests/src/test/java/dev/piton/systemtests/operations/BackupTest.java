@@ -7,7 +7,6 @@ import dev.piton.client.PitonClient;
 import dev.piton.cluster.ClusterShape;
 import dev.piton.cluster.LocalCluster;
 import dev.piton.cluster.LocalNode;
-import dev.piton.cluster.NodeLauncher;
 import dev.piton.io.FileOperations;
 import dev.piton.server.backup.BackupDirectory;
 import dev.piton.systemtests.harness.CommandResult;
@@ -94,7 +93,7 @@ class BackupTest {
     CLUSTER.createCommand("restore", backup, "--cluster", directory).runSuccessfully();
     LocalCluster restored = LocalCluster.open(directory);
     try {
-      restored.start(NodeLauncher.of(Distribution.getExecutable()));
+      restored.start(Distribution.createLauncher());
       HttpApi restoredApi =
           new HttpApi(restored.getNode("host-0").url().toString(), restored.getToken());
       String tip = summary.get("changeset").asString();

@@ -17,7 +17,8 @@ class ImportFailoverTest {
 
   @Test
   void importsEveryCommitExactlyOnce() {
-    try (TestCluster cluster = TestCluster.start("--stores", 3, "--regions", 1, "--hosts", 1)) {
+    try (TestCluster cluster =
+        TestCluster.startWithDefaultJvms("--stores", 3, "--regions", 1, "--hosts", 1)) {
       Path source = loadRepository(cluster.allocatePath(), formatHistory());
       TestNode leader = cluster.findLeader();
       try (RunningCommand _ = cluster.createCommand("import", source).start()) {

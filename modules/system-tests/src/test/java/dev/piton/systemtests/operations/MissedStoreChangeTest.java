@@ -34,7 +34,7 @@ import org.junit.jupiter.api.Test;
 
 /** Three stores start, and store-2 misses membership changes and the new configuration files. */
 class MissedStoreChangeTest {
-  private static final NodeLauncher LAUNCHER = NodeLauncher.of(Distribution.getExecutable());
+  private static final NodeLauncher LAUNCHER = Distribution.createLauncher();
 
   @AutoClose private final ScratchDirectory scratch = ScratchDirectory.create();
   private LocalCluster cluster;

@@ -34,7 +34,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Follows both procedures of docs/regions.md while merges land. Store N is in region N mod 3. */
 class RegionMigrationTest {
-  private static final NodeLauncher LAUNCHER = NodeLauncher.of(Distribution.getExecutable());
+  private static final NodeLauncher LAUNCHER = Distribution.createLauncher();
 
   @AutoClose private final ScratchDirectory scratch = ScratchDirectory.create();
   private final LocalCluster cluster =

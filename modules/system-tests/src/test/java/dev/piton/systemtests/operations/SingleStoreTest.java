@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.cluster.ClusterShape;
 import dev.piton.cluster.LocalCluster;
-import dev.piton.cluster.NodeLauncher;
 import dev.piton.systemtests.harness.Distribution;
 import dev.piton.systemtests.harness.ScratchDirectory;
 import org.junit.jupiter.api.AutoClose;
@@ -18,7 +17,7 @@ class SingleStoreTest {
     LocalCluster cluster =
         LocalCluster.create(scratch.getPath().resolve("cluster"), ClusterShape.of(1, 0, 0, 1, 0));
     try {
-      cluster.start(NodeLauncher.of(Distribution.getExecutable()));
+      cluster.start(Distribution.createLauncher());
 
       assertThat(cluster.getNode("store-0").logFile())
           .content()

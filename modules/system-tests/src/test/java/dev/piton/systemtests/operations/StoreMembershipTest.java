@@ -38,7 +38,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Follows docs/operations.md, with every request sent through a central cache. */
 class StoreMembershipTest {
-  private static final NodeLauncher LAUNCHER = NodeLauncher.of(Distribution.getExecutable());
+  private static final NodeLauncher LAUNCHER = Distribution.createLauncher();
 
   @AutoClose private final ScratchDirectory scratch = ScratchDirectory.create();
   private LocalCluster cluster;

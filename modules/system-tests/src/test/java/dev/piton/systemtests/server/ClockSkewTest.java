@@ -135,12 +135,10 @@ class ClockSkewTest {
       cluster.stopNode(store, Signal.TERM);
       cluster.startNode(store, createClockVariables(offsetFile));
       cluster.waitUntilReady(store);
-      cluster.createCommand("store", "handover", store.name()).runSuccessfully();
-
       String token = issueToken(cluster, "1h");
       HttpApi host = new HttpApi(cluster.getFirstHost().url(), token);
       HttpApi skewedStore = new HttpApi(store.url(), token);
-      assertThat(cluster.findLeader()).isEqualTo(store);
+      cluster.transferLeadership(store);
 
       replaceOffset(cluster, offsetFile, "+40d");
       String tip = host.readTip();

@@ -27,7 +27,9 @@ import org.junit.jupiter.api.Test;
 class CrashTest {
   private static final int MIB = 1 << 20;
 
-  @AutoClose private static final TestCluster CLUSTER = TestCluster.startSmall();
+  @AutoClose
+  private static final TestCluster CLUSTER =
+      TestCluster.startWithDefaultJvms("--regions", 1, "--hosts", 1);
 
   private final HttpApi api = CLUSTER.getApi();
   private final String base = api.readTip();

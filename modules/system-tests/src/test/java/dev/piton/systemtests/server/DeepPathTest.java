@@ -28,7 +28,9 @@ import org.junit.jupiter.api.Test;
 class DeepPathTest {
   private static final String PATH = "d/".repeat(2047) + "f";
 
-  @AutoClose private static final TestCluster CLUSTER = TestCluster.startSmall();
+  @AutoClose
+  private static final TestCluster CLUSTER =
+      TestCluster.startWithDefaultJvms("--regions", 1, "--hosts", 1);
 
   private final HttpApi api = CLUSTER.getApi();
 

@@ -113,10 +113,18 @@ class DiskFaultTest {
       try (var load = new CheckedLoad(cluster)) {
         cluster.startNode(store);
         cluster.waitUntilReady(store);
-        cluster.createCommand("store", "handover", store.name()).runSuccessfully();
+        fillDisk(disk.resolve("ballast"), 32 << 20); // Most of the writing precedes the handover.
 
-        fillDisk(disk.resolve("filler"), 4 << 20); // The reserve is 2%, or 5 MiB.
-        cluster.waitForLogMessage(store, "below its reserve; handing leadership");
+        cluster.waitForHandover(
+            store,
+            isFaulty -> {
+              if (isFaulty) {
+                fillDisk(disk.resolve("filler"), 4 << 20); // The reserve is 2%, or 5 MiB.
+              } else {
+                Files.delete(disk.resolve("filler"));
+              }
+            },
+            "below its reserve; handing leadership");
         load.waitForLands();
         assertThat(cluster.findLeader()).isNotEqualTo(store);
 
@@ -124,6 +132,7 @@ class DiskFaultTest {
         cluster.waitForLogMessage(store, "is full; waiting");
         load.waitForLands();
         Files.delete(disk.resolve("filler"));
+        Files.delete(disk.resolve("ballast"));
 
         cluster.waitUntilReady(store);
         assertThat(disk.resolve("damaged")).doesNotExist();

@@ -19,7 +19,8 @@ import org.junit.jupiter.api.Test;
 class HostedMemoryTest {
   @AutoClose
   private static final TestCluster CLUSTER =
-      TestCluster.start("--stores", 1, "--regions", 1, "--hosts", 1, "--host-heap", "128MiB");
+      TestCluster.startWithDefaultJvms(
+          "--stores", 1, "--regions", 1, "--hosts", 1, "--host-heap", "128MiB");
 
   private final HttpApi store = CLUSTER.getApi(CLUSTER.findLeader());
 

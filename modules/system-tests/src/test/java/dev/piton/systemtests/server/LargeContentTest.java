@@ -33,7 +33,8 @@ import tools.jackson.databind.json.JsonMapper;
  */
 class LargeContentTest {
   @AutoClose
-  private static final TestCluster CLUSTER = TestCluster.start("--regions", 1, "--hosts", 2);
+  private static final TestCluster CLUSTER =
+      TestCluster.startWithDefaultJvms("--regions", 1, "--hosts", 2);
 
   @AutoClose
   private static final HttpClient CLIENT =

@@ -29,7 +29,8 @@ import org.junit.jupiter.api.Test;
 class OverloadTest {
   @AutoClose
   private static final TestCluster CLUSTER =
-      TestCluster.start("--stores", 1, "--regions", 1, "--hosts", 1, "--host-heap", "64MiB");
+      TestCluster.startWithDefaultJvms(
+          "--stores", 1, "--regions", 1, "--hosts", 1, "--host-heap", "64MiB");
 
   private static final byte[] NO_BODY = {};
   private static final String SMALL_ARCHIVE = "/v1/archive?path=small";

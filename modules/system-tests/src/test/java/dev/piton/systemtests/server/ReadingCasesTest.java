@@ -30,7 +30,8 @@ import tools.jackson.databind.JsonNode;
 /** Reads that other systems got wrong, through every tier of a real cluster. */
 class ReadingCasesTest {
   @AutoClose
-  private static final TestCluster CLUSTER = TestCluster.start("--regions", 2, "--hosts", 1);
+  private static final TestCluster CLUSTER =
+      TestCluster.startWithDefaultJvms("--regions", 2, "--hosts", 1);
 
   private final HttpApi writer = CLUSTER.getApi();
   private final HttpApi reader = CLUSTER.getApi(CLUSTER.getNodes("host").getLast());

@@ -26,7 +26,7 @@ class RefillTest {
 
   @AutoClose
   private static final TestCluster CLUSTER =
-      TestCluster.start(
+      TestCluster.startWithDefaultJvms(
           "--stores",
           1,
           "--centrals",

@@ -30,7 +30,8 @@ import tools.jackson.databind.JsonNode;
 class RequestMemoryTest {
   @AutoClose
   private static final TestCluster CLUSTER =
-      TestCluster.start("--stores", 1, "--regions", 1, "--hosts", 1, "--host-heap", "96MiB");
+      TestCluster.startWithDefaultJvms(
+          "--stores", 1, "--regions", 1, "--hosts", 1, "--host-heap", "96MiB");
 
   private static final byte[] NO_BODY = {};
   private static final int LONG_PATH_COUNT = 4000;

@@ -34,12 +34,13 @@ class SlowDiskTest {
   @Test
   void leaderWithStalledSyncsHandsOverAndCatchesUpAfterwards() throws IOException {
     TestNode store = CLUSTER.getNodes("store").getFirst();
-    FaultyDisk disk = startLeader(store);
+    FaultyDisk disk = FaultyNode.start(CLUSTER, store).disk();
 
     try (var load = new CheckedLoad(CLUSTER)) {
-      assertThat(CLUSTER.findLeader()).isEqualTo(store);
-      disk.setMode(Mode.HUNG_SYNCS);
-      CLUSTER.waitForLogMessage(store, "stalled; handing leadership");
+      CLUSTER.waitForHandover(
+          store,
+          isFaulty -> disk.setMode(isFaulty ? Mode.HUNG_SYNCS : Mode.HEALTHY),
+          "stalled; handing leadership");
       waitForSuccessor(store, Polling.DEFAULT_TIMEOUT);
       load.waitForLands();
 
@@ -106,7 +107,7 @@ class SlowDiskTest {
 
   private static FaultyDisk startLeader(TestNode store) throws IOException {
     FaultyDisk disk = FaultyNode.start(CLUSTER, store).disk();
-    CLUSTER.createCommand("store", "handover", store.name()).runSuccessfully();
+    CLUSTER.transferLeadership(store);
     return disk;
   }
 

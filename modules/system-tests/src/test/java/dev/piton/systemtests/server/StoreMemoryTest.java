@@ -33,7 +33,8 @@ import tools.jackson.databind.json.JsonMapper;
 class StoreMemoryTest {
   @AutoClose
   private static final TestCluster CLUSTER =
-      TestCluster.start("--stores", 1, "--regions", 1, "--hosts", 1, "--heap", "384MiB");
+      TestCluster.startWithDefaultJvms(
+          "--stores", 1, "--regions", 1, "--hosts", 1, "--heap", "384MiB");
 
   private static final byte[] NO_BODY = {};
 

@@ -27,7 +27,7 @@ class StoreOutageTest {
 
   @Test
   void servesKnownIdsAndRejectsTheRestExplicitly() {
-    try (TestCluster cluster = TestCluster.start("--regions", 1, "--hosts", 2)) {
+    try (TestCluster cluster = TestCluster.startWithDefaultJvms("--regions", 1, "--hosts", 2)) {
       HttpApi warmHost = cluster.getApi();
       HttpApi coldHost = cluster.getApi(cluster.getNodes("host").getLast());
       String tip = warmHost.landFiles("add", Map.of("a/file", "content"));

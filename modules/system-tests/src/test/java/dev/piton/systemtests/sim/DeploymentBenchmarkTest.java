@@ -15,7 +15,7 @@ import tools.jackson.databind.JsonNode;
 class DeploymentBenchmarkTest {
   @Test
   void findsEveryLandOnMainOnceAfterLeaderIsKilledAtFullLoad() {
-    try (TestCluster cluster = TestCluster.startSmall()) {
+    try (TestCluster cluster = TestCluster.startWithDefaultJvms("--regions", 1, "--hosts", 1)) {
       String urls = cluster.getNodes("store").stream().map(TestNode::url).collect(joining(","));
       try (RunningCommand benchmark =
           cluster
