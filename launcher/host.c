@@ -31,8 +31,8 @@ static struct {
   const char *url, *token, *working_directory;
   char **arguments;
   bool is_checkout, has_target;
-  /* The host may drop a job whose reader stalls. It then runs again at the same tip, and what was printed is skipped. */
-  char pinned_main[CHANGESET_ID_LENGTH + 1];
+  /* The host may drop a job whose reader stalls. It then runs again at the same one or two tips, and what was printed is skipped. */
+  char pinned_main[2 * (1 + CHANGESET_ID_LENGTH) + 1];
   uint64_t printed_size;
   /* Why the host did not run the command, and the exit code if nothing else can. */
   struct buffer reason;

@@ -54,6 +54,16 @@ public sealed interface GitObject {
     public boolean isOnMain() {
       return changeset != null && mainSequence != OFF_MAIN && !isMerged;
     }
+
+    /**
+     * Returns whether a tag or a branch imported this commit. Main may import it later, and its
+     * changeset then takes precedence over the one in a cached record.
+     */
+    public boolean isImportedOffMain(Repository repository) {
+      return changeset != null
+          && !isOnMain()
+          && repository.readChangeset(changeset).description().gitCommit() != null;
+    }
   }
 
   /** A tree that is built from {@code tree}, its shards and their id lists. */

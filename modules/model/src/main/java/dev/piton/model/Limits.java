@@ -18,7 +18,7 @@ public final class Limits {
   public static final int MAX_STACK_DRAFT_COUNT = 500;
 
   /** The changesets of a branch that are not on main. A log or a merge reads all their headers. */
-  public static final int MAX_BRANCH_LENGTH = 1000;
+  public static final int MAX_BRANCH_LENGTH = 5000;
 
   /** Tags and branches together. Each cache holds them in memory. */
   public static final int MAX_REF_COUNT = 20_000;

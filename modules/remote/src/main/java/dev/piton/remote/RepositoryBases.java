@@ -72,9 +72,7 @@ record RepositoryBases(Repository repository, GitIndex index) implements PushedS
 
   /** Main may have imported a commit since this node cached it as that of a branch or a tag. */
   private GitObject.Commit preferMain(GitObject.Commit commit) {
-    if (commit.isOnMain()
-        || commit.changeset() == null
-        || repository.readChangeset(commit.changeset()).description().gitCommit() == null) {
+    if (!commit.isImportedOffMain(repository)) {
       return commit;
     }
     try {

@@ -11,6 +11,7 @@ import static dev.piton.store.Lands.landDraft;
 import static dev.piton.store.Lands.landOnTip;
 import static dev.piton.store.Lands.uploadBlob;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -190,9 +191,14 @@ class BranchTest extends ClusterTestBase {
 
   @Test
   void branchEndsAtItsLimit() {
-    for (int index = 0; index < Limits.MAX_BRANCH_LENGTH; index++) {
-      landOnBranch(writeText("b", "" + index));
+    ImportedCommit empty =
+        new ImportedCommit(
+            Changeset.GENESIS.description(), FileListWriter.writeFiles(List.of(), _ -> {}));
+    for (int remaining = Limits.MAX_BRANCH_LENGTH - 1; remaining > 0; remaining -= 100) {
+      List<ImportedCommit> commits = nCopies(Math.min(remaining, 100), empty);
+      RefService.IMPORT.call(store, ADMIN, new RefService.Import(readTip(), commits, BRANCH));
     }
+    landOnBranch(writeText("b", "1"));
     assertFailsWith(ErrorCode.TOO_LARGE, () -> landOnBranch(writeText("c", "1")));
     assertThat(OffMainHistory.readHistory(store, readTip()).changesets())
         .extracting(header -> header.changeset().getPosition())

@@ -6,6 +6,7 @@ import dev.piton.model.ChangesetId;
 import dev.piton.workspace.checkout.CheckoutTarget;
 import dev.piton.workspace.mount.Mounter;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,9 +38,18 @@ public interface HostedJob {
   }
 
   /** Returns the tip that an earlier attempt of this command printed from or published, or null. */
-  @Nullable ChangesetId findPinnedMain();
+  default @Nullable ChangesetId findPinnedMain() {
+    return getPinnedTips().isEmpty() ? null : getPinnedTips().getFirst();
+  }
 
-  void pinMain(ChangesetId tip);
+  default void pinMain(ChangesetId tip) {
+    pinTips(List.of(tip));
+  }
+
+  /** Returns the tips of {@link #pinTips}, also those of an earlier attempt. */
+  List<ChangesetId> getPinnedTips();
+
+  void pinTips(List<ChangesetId> tips);
 
   /** Names {@code changeset} in the host's request log. */
   void recordRead(ChangesetId changeset);

@@ -14,7 +14,9 @@ import dev.piton.workspace.state.Base;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -45,7 +47,6 @@ public final class Invocation implements AutoCloseable {
   private final @Nullable ClientPool clients;
   private final @Nullable HostedJob job;
   private final Map<Revision, ChangesetId> tips = new HashMap<>();
-  private boolean isResumed;
   private final Set<String> printedWarnings = ConcurrentHashMap.newKeySet();
   private ClientPool.@Nullable Lease lease;
   private volatile Consumer<ChangesetId> publicationListener = _ -> {};
@@ -260,7 +261,7 @@ public final class Invocation implements AutoCloseable {
   /**
    * A host may drop a job that stalls, which then repeats its command and skips what it has
    * printed. So a command that prints more than a line passes each of its revisions through here,
-   * and a tip is the same changeset each time. The job keeps only its first tip.
+   * and a tip is the same changeset each time. It must pin its tips in a fixed order.
    */
   public Revision pinRevision(Revision revision) {
     return pinRevision(revision, () -> revision.resolveId(getRepository()));
@@ -290,21 +291,12 @@ public final class Invocation implements AutoCloseable {
   }
 
   private ChangesetId pinTip(HostedJob hostedJob, Supplier<ChangesetId> reader) {
-    if (!tips.isEmpty()) {
-      if (isResumed) {
-        throw new CommandException(
-            ExitCode.ERROR,
-            "the host lost a command that reads two tips, which may have moved; repeat it");
-      }
-      return reader.get();
+    List<ChangesetId> pinned = new ArrayList<>(hostedJob.getPinnedTips());
+    if (pinned.size() == tips.size()) {
+      pinned.add(reader.get());
+      hostedJob.pinTips(pinned);
     }
-    ChangesetId pinned = hostedJob.findPinnedMain();
-    isResumed = pinned != null;
-    if (pinned == null) {
-      pinned = reader.get();
-      hostedJob.pinMain(pinned);
-    }
-    return pinned;
+    return pinned.get(tips.size());
   }
 
   /** On a host, waits for the memory to print {@code sizeBytes}. Call it at most once. */

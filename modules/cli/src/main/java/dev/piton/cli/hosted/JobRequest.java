@@ -9,7 +9,8 @@ import dev.piton.workspace.files.MemoryCharge;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A job's first message, as {@code launcher/host.c} sends it. The paths are the job's, and mean
@@ -22,7 +23,7 @@ record JobRequest(
     int flags,
     int effectiveUserId,
     String bootId,
-    @Nullable ChangesetId pinnedMain,
+    List<ChangesetId> pinnedTips,
     String debugSetting,
     Path workingDirectory,
     String targetArgument,
@@ -52,7 +53,7 @@ record JobRequest(
           message.result(),
           Integer.parseUnsignedInt(strings.get(0)),
           strings.get(1).strip(),
-          strings.get(2).isEmpty() ? null : ChangesetId.parse(strings.get(2)),
+          parseTips(strings.get(2)),
           strings.get(3),
           Path.of(strings.get(4)),
           strings.get(5),
@@ -63,6 +64,20 @@ record JobRequest(
           "a job's request is malformed: "
               + PitonException.quoteValue(String.valueOf(e.getMessage())));
     }
+  }
+
+  /** Several ids start with a separator, so that a text which was cut to one id is malformed. */
+  static String formatTips(List<ChangesetId> tips) {
+    return tips.stream()
+        .map(ChangesetId::toString)
+        .collect(Collectors.joining(",", tips.size() > 1 ? "," : "", ""));
+  }
+
+  private static List<ChangesetId> parseTips(String text) {
+    return Stream.of(text.split(",", -1))
+        .filter(id -> !id.isEmpty())
+        .map(ChangesetId::parse)
+        .toList();
   }
 
   boolean isStdoutTerminal() {

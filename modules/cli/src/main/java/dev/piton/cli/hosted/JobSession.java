@@ -34,7 +34,7 @@ final class JobSession implements HostedJob, CheckoutTarget {
   private final Exchange exchange;
   private final JobChannel channel;
   private final JobRequest request;
-  private @Nullable ChangesetId pinnedMain;
+  private List<ChangesetId> pinnedTips;
   private boolean hasDownloadMemory;
 
   JobSession(Repository repository, Queries queries, MountService mounts, Exchange exchange) {
@@ -45,7 +45,7 @@ final class JobSession implements HostedJob, CheckoutTarget {
     this.channel =
         new JobChannel(exchange.openDuplexBody(), exchange.openResponse(Headers.BINARY_TYPE));
     this.request = JobRequest.decode(channel.readReply());
-    this.pinnedMain = request.pinnedMain();
+    this.pinnedTips = request.pinnedTips();
     channel.setCanCompare(request.canCompare());
   }
 
@@ -113,14 +113,14 @@ final class JobSession implements HostedJob, CheckoutTarget {
   }
 
   @Override
-  public @Nullable ChangesetId findPinnedMain() {
-    return pinnedMain;
+  public List<ChangesetId> getPinnedTips() {
+    return pinnedTips;
   }
 
   @Override
-  public void pinMain(ChangesetId tip) {
-    pinnedMain = tip;
-    channel.sendPinnedMain(tip);
+  public void pinTips(List<ChangesetId> tips) {
+    pinnedTips = List.copyOf(tips);
+    channel.sendPinnedTips(JobRequest.formatTips(tips));
   }
 
   @Override

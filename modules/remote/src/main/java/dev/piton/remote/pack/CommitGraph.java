@@ -113,7 +113,7 @@ final class CommitGraph {
     List<ChangesetId> ancestors =
         OffMainHistory.readHistory(objects.getRepository(), id).changesets().reversed().stream()
             .skip(1)
-            .limit(remainingDepth)
+            .limit(Math.min(remainingDepth, GitIndex.MAX_BATCH_COUNT))
             .map(Header::id)
             .toList();
     if (ancestors.size() > 1) {

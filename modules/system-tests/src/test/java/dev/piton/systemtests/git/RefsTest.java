@@ -81,6 +81,20 @@ class RefsTest {
   }
 
   @Test
+  void commitThatMainImportsAfterATagResolvesToMainAlsoInACache() {
+    runScript(
+        """
+        git clone -q %s copy; cd copy; git switch -qc ahead; echo 1 >ahead; git add -A; git commit -qm Ahead
+        git tag ahead; commit=$(git rev-parse HEAD); piton import . --branch main
+        git clone -q --depth 1 --branch ahead %s ../served 2>/dev/null
+        piton show git:$commit --json | grep '"sequence":null'
+        git switch -q main; git merge -q --ff-only $commit; piton import . --branch main
+        piton show git:$commit --json | grep '"sequence":[1-9]'
+        """
+            .formatted(source, getShell().getUrl("host")));
+  }
+
+  @Test
   void workspaceOfABranchLandsThere() {
     runScript(
         """

@@ -244,20 +244,43 @@ class HostedFaultsTest {
   void outputResumesAtItsTipAfterTheHostIsKilled() throws IOException {
     String text = "0123456789abcde\n".repeat(300_000);
     CLUSTER.getApi().landFiles("Large", Map.of("large", text));
+    String output =
+        runAcrossHostRestart(
+            "cat large", () -> CLUSTER.getApi().landFiles("Replace", Map.of("large", "replaced")));
+    assertThat(output.equals(text)).isTrue();
+  }
+
+  @Test
+  void diffResumesAtBothOfItsTipsAfterTheHostIsKilled() throws IOException {
+    CLUSTER.getApi().landFiles("Old", Map.of("compared", "old\n"));
+    CLUSTER.createCommand("branch", "compared", "--rev", "main").runSuccessfully();
+    CLUSTER.getApi().landFiles("New", Map.of("compared", "0123456789abcde\n".repeat(50_000)));
+    String arguments = "diff branch:compared main -- compared";
+    String expected = createScript("\"$0\" " + arguments).runSuccessfully().getStdout();
+    String output =
+        runAcrossHostRestart(
+            arguments, () -> CLUSTER.getApi().landFiles("Replace", Map.of("compared", "replaced")));
+    assertThat(expected).hasSizeGreaterThan(800_000);
+    assertThat(output.equals(expected)).isTrue();
+  }
+
+  /** Returns the output of a command whose host is killed after the first byte and {@code land}. */
+  private String runAcrossHostRestart(String arguments, Runnable land) throws IOException {
     String script =
         """
         set -o pipefail; mkfifo resume
-        "$0" cat large | { dd bs=1 count=1; touch started; cat resume; cat; }
-        """;
+        "$0" %s | { dd bs=1 count=1; touch started; cat resume; cat; }
+        """
+            .formatted(arguments);
     try (RunningCommand job = createScript(script).start()) {
       Polling.waitUntil("the first byte", () -> Files.exists(directory.resolve("started")));
-      CLUSTER.getApi().landFiles("Replace", Map.of("large", "replaced"));
+      land.run();
       TestNode host = CLUSTER.getFirstHost();
       CLUSTER.stopNode(host, Signal.KILL);
       CLUSTER.startNode(host);
       CLUSTER.waitUntilReady(host);
       Files.writeString(directory.resolve("resume"), "");
-      assertThat(job.waitForExit().assertExitCode(0).getStdout().equals(text)).isTrue();
+      return job.waitForExit().assertExitCode(0).getStdout();
     }
   }
 

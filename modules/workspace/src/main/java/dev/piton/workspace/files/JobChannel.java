@@ -153,9 +153,9 @@ public final class JobChannel {
     return new JobOutput(JobOperation.WRITE_STDERR);
   }
 
-  /** Has the job name {@code tip} if it repeats the command to resume its output. */
-  public void sendPinnedMain(ChangesetId tip) {
-    sendText(JobOperation.PIN_MAIN, tip.toString());
+  /** Has the job name {@code tips} if it repeats the command to resume its output. */
+  public void sendPinnedTips(String tips) {
+    sendText(JobOperation.PIN_MAIN, tips);
   }
 
   /** Ends the command, which has changed nothing that a second run would not also change. */
