@@ -24,7 +24,8 @@ public interface GitIndex {
   enum Absence {
     UNCERTAIN,
     NO_OBJECT,
-    NO_COMMIT
+    NO_COMMIT,
+    NO_COMMIT_OF_MAIN
   }
 
   /**
@@ -41,7 +42,7 @@ public interface GitIndex {
   /** Reads ahead: returns the commits of up to {@code count} sequences, from {@code last} down. */
   List<GitObject> readCommits(long last, int count);
 
-  /** Returns the id list of each of {@code trees}, which have no shards, and belong to a commit. */
+  /** Returns the id list of each of {@code trees}, which have no shards. */
   List<GitIdList> readIdLists(List<TreeId> trees);
 
   /** Returns the objects of a prefix of {@code ids}, at least one. */

@@ -17,7 +17,7 @@ public record GitIndexService(Repository repository) implements GitIndex {
   private record Lookup(List<GitId> ids, Absence absence) {}
 
   private static final List<Absence> ABSENCES =
-      List.of(Absence.UNCERTAIN, Absence.NO_OBJECT, Absence.NO_COMMIT);
+      List.of(Absence.UNCERTAIN, Absence.NO_OBJECT, Absence.NO_COMMIT, Absence.NO_COMMIT_OF_MAIN);
 
   private static final Codec<GitObject> OBJECT =
       new Codec<>(GitObject::writeTo, GitObject::readFrom).toMessageCodec();

@@ -93,6 +93,16 @@ public interface ObjectSource extends TreeSource {
     return Changeset.decode(readObject(id));
   }
 
+  /** As {@link #readTree}, for a scan whose trees must not evict others from a cache. */
+  default Tree readTreeOnce(TreeId id) {
+    return parseTree(readObject(id));
+  }
+
+  /** Returns the verified content of {@code id}. A store decompresses it only once. */
+  default byte[] readContent(ObjectId id) {
+    return decodeContent(readObject(id));
+  }
+
   /** Costs a round trip on a remote repository; see {@link PrefetchedTrees}. */
   @Override
   default Tree readTree(TreeId id) {

@@ -53,18 +53,30 @@ record RepositoryBases(Repository repository, GitIndex index) implements PushedS
         .toList();
   }
 
+  /**
+   * A commit of a draft or a branch has a trailer or is in the archive, so a push usually need not
+   * wait until the stores have derived every draft.
+   */
   @Override
   public @Nullable PushBase findBase(List<GitId> ids, List<PushedStack.Commit> commits) {
+    GitObject.Commit base = findFirstKnown(ids, commits, GitIndex.Absence.NO_COMMIT_OF_MAIN);
+    if (base == null || base.changeset() == null) {
+      base = findFirstKnown(ids, commits, GitIndex.Absence.NO_COMMIT);
+    }
+    return base == null ? null : toBase(preferMain(base));
+  }
+
+  private GitObject.@Nullable Commit findFirstKnown(
+      List<GitId> ids, List<PushedStack.Commit> commits, GitIndex.Absence absence) {
     List<GitObject> objects =
-        RequestContext.getCurrent()
-            .computeWithMemory(() -> index.findAllObjects(ids, GitIndex.Absence.NO_COMMIT));
+        RequestContext.getCurrent().computeWithMemory(() -> index.findAllObjects(ids, absence));
     for (int position = 0; position < ids.size(); position++) {
       GitObject object = objects.get(position);
       if (object instanceof GitObject.Missing && position < commits.size()) {
         object = findByTrailer(commits.get(position));
       }
       if (object instanceof GitObject.Commit commit && commit.id().equals(ids.get(position))) {
-        return toBase(preferMain(commit));
+        return commit;
       }
     }
     return null;

@@ -1,5 +1,9 @@
 package dev.piton.remote;
 
+import dev.piton.model.git.GitType;
+import dev.piton.model.git.GitId;
+import dev.piton.api.GitIndex;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static dev.piton.api.FileEdit.writeText;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.stream.Collectors.joining;
@@ -46,6 +50,20 @@ class PushTest extends RemoteFixture {
   void landFiles() {
     repository.landFiles(writeText("d/a", "1\n"), writeText("d/e/b", "1\n"), writeText("x/c", "1"));
     repository.landFiles(writeText("d/a", "2\n"));
+  }
+
+  @Test
+  void pushDoesNotWaitForTheIdsOfOtherDrafts() throws Exception {
+    cloneRepository("", "repo.git");
+    createDraft(repository.readMain().changeset(), writeText("other", "underived"));
+    writeFile("pushed", "1");
+    commitFiles("One");
+
+    runGit("-C a push origin " + REVIEW);
+
+    GitId blob = GitId.compute(GitType.BLOB, "underived".getBytes(UTF_8));
+    assertThat(repository.getGitIndex().findObjects(List.of(blob), GitIndex.Absence.UNCERTAIN))
+        .containsExactly(new GitObject.Missing(blob));
   }
 
   @Test

@@ -12,30 +12,32 @@ import dev.piton.store.replication.AppliedTips;
 import dev.piton.store.replication.LogClient;
 import dev.piton.store.storage.GitTable;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Derives the Git ids of every applied changeset and draft, in order, on one thread. No write waits
+ * Derives the Git ids of every applied changeset and draft, each kind in order. No write waits
  * for it. It skips nothing, since each id depends on its parent's. Thread-safe.
  */
 final class GitFollower implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(GitFollower.class);
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
 
-  /** Only a land wakes the thread. A request for a draft derives that itself. */
+  /** No draft wakes a thread. A request for a draft derives that itself. */
   private static final Duration DRAFT_POLL_INTERVAL = Duration.ofMillis(100);
 
-  /** How long a backlog of main or of drafts runs before the other gets its turn. */
+  /** How long a backlog of main runs before its trees get their turn. */
   private static final Duration MAIN_TURN = Duration.ofMillis(500);
 
-  /** The same for the drafts, and for the trees that a backlog of main has left unrecorded. */
+  /** The same for the trees that a backlog of main has left unrecorded. */
   private static final Duration SHORT_TURN = Duration.ofMillis(5);
 
   /** How long those trees yield to lands after such a backlog, unless a request needs them. */
@@ -43,24 +45,27 @@ final class GitFollower implements AutoCloseable {
 
   private static final Duration FLUSH_INTERVAL = Duration.ofMillis(5);
 
+  private static final int BATCH_DRAFT_COUNT = 256;
+
   private final GitTable table;
   private final AppliedTips tips;
   private final LogClient logClient;
   private final Repository repository;
   private final Thread thread =
       Thread.ofPlatform().name("piton-git").daemon().unstarted(this::runLoop);
+  private final Thread draftThread =
+      Thread.ofPlatform().name("piton-git-drafts").daemon().unstarted(this::runDraftLoop);
   private final ExecutorService hashThreads =
       Executors.newFixedThreadPool(
           Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8),
           Thread.ofPlatform().name("piton-git-hash-", 0).daemon().factory());
 
-  private volatile CompletableFuture<Void> nextProgress = new CompletableFuture<>();
+  private final AtomicReference<CompletableFuture<Void>> nextProgress = new AtomicReference<>(new CompletableFuture<>());
   private volatile long derivedSequence;
   private volatile boolean isInconsistent;
   private final AtomicInteger treeWaiterCount = new AtomicInteger();
   private final GitTreeEditor editor = new GitTreeEditor(Runtime.getRuntime().maxMemory() / 32);
   private Deadline treeResumeTime = Deadline.after(Duration.ZERO);
-  private Deadline draftRetryTime = Deadline.after(Duration.ZERO);
 
   GitFollower(GitTable table, AppliedTips tips, LogClient logClient, Repository repository) {
     this.table = table;
@@ -68,6 +73,7 @@ final class GitFollower implements AutoCloseable {
     this.logClient = logClient;
     this.repository = repository;
     thread.start();
+    draftThread.start();
   }
 
   /** Returns the watermark of main as the thread last saw it. It never blocks. */
@@ -78,7 +84,7 @@ final class GitFollower implements AutoCloseable {
   /** Returns whether {@code isDerived} became true in time. */
   boolean awaitProgress(BooleanSupplier isDerived, Deadline deadline) {
     while (true) {
-      CompletableFuture<Void> progress = nextProgress;
+      CompletableFuture<Void> progress = nextProgress.get();
       if (isDerived.getAsBoolean()) {
         return true;
       }
@@ -86,6 +92,17 @@ final class GitFollower implements AutoCloseable {
         return false;
       }
     }
+  }
+
+  /** Returns whether the drafts were derived through the log entry {@code index} in time. */
+  boolean awaitDrafts(long index, Deadline deadline) {
+    return awaitProgress(
+        () -> {
+          LockSupport.unpark(draftThread);
+          return table.listDraftsAfter(table.openRecords().readDraftWatermark(), 1).stream()
+              .allMatch(next -> next.index() > index);
+        },
+        deadline);
   }
 
   /** Returns whether the trees of main were recorded through {@code sequence} in time. */
@@ -111,8 +128,7 @@ final class GitFollower implements AutoCloseable {
           continue;
         }
         deriveMain();
-        boolean hasTreeBacklog = indexTrees();
-        if (!deriveDrafts() && !hasTreeBacklog) {
+        if (!indexTrees()) {
           tips.awaitTip(derivedSequence, Deadline.after(DRAFT_POLL_INTERVAL));
         }
       } catch (RuntimeException e) {
@@ -166,41 +182,47 @@ final class GitFollower implements AutoCloseable {
     return isConsistent && records.readTreeWatermark() < lastSequence;
   }
 
-  /** Returns whether a backlog remains. A failure does not delay main. */
-  private boolean deriveDrafts() {
-    if (!draftRetryTime.isExpired()) {
-      return false;
-    }
-    GitRecords records = table.openRecords();
-    Deadline turnEnd = Deadline.after(SHORT_TURN);
-    try {
-      while (!turnEnd.isExpired()) {
-        GitTable.StoredDraft draft = table.findDraftAfter(records.readDraftWatermark());
-        if (draft == null
-            || new CommitDerivation(repository, records).deriveDraft(draft.id()) > 0) {
-          break;
+  private void runDraftLoop() {
+    while (!draftThread.isInterrupted()) {
+      try {
+        if (logClient.getClusterVersion() < ClusterVersion.V7 || !deriveDrafts()) {
+          LockSupport.parkNanos(DRAFT_POLL_INTERVAL.toNanos());
         }
-        records.setDraftWatermark(draft.index());
+      } catch (RuntimeException e) {
+        logFailure("the drafts", e);
+        LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
       }
-      publishProgress(records);
-      return turnEnd.isExpired();
-    } catch (RuntimeException e) {
-      logFailure("the drafts", e);
-      draftRetryTime = Deadline.after(RETRY_INTERVAL);
-      return false;
     }
+  }
+
+  /** Returns whether it has derived any. */
+  private boolean deriveDrafts() {
+    GitRecords records = table.openRecords();
+    List<GitTable.StoredDraft> drafts =
+        table.listDraftsAfter(records.readDraftWatermark(), BATCH_DRAFT_COUNT);
+    int derivedCount =
+        new CommitDerivation(repository, records)
+            .deriveDrafts(drafts.stream().map(GitTable.StoredDraft::id).toList(), hashThreads);
+    if (derivedCount > 0) {
+      records.setDraftWatermark(drafts.get(derivedCount - 1).index());
+      records.flush();
+      wakeWaiters();
+    }
+    return derivedCount > 0;
   }
 
   private void publishProgress(GitRecords records) {
     records.flush();
     derivedSequence = records.readMainWatermark();
-    CompletableFuture<Void> progress = nextProgress;
-    nextProgress = new CompletableFuture<>();
-    progress.complete(null);
+    wakeWaiters();
+  }
+
+  private void wakeWaiters() {
+    nextProgress.getAndSet(new CompletableFuture<>()).complete(null);
   }
 
   private void logFailure(String subject, RuntimeException failure) {
-    if (thread.isInterrupted()
+    if (Thread.currentThread().isInterrupted()
         || (failure instanceof PitonException error && error.getCode().isTransient())) {
       LOGGER.debug("the Git ids of {} are postponed", subject, failure);
     } else {
@@ -211,9 +233,11 @@ final class GitFollower implements AutoCloseable {
   @Override
   public void close() {
     thread.interrupt();
+    draftThread.interrupt();
     hashThreads.shutdown();
     try {
       thread.join(RETRY_INTERVAL);
+      draftThread.join(RETRY_INTERVAL);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }

@@ -15,7 +15,6 @@ import dev.piton.store.entry.SealGitIdsCommand;
 import dev.piton.store.entry.StoreCommand;
 import dev.piton.store.replication.LeaderRouter;
 import dev.piton.store.replication.LogClient;
-import dev.piton.store.storage.GitTable;
 import dev.piton.store.storage.Storage;
 import java.util.List;
 
@@ -76,14 +75,7 @@ record GitReplica(
 
   @Override
   public boolean awaitDrafts(Deadline deadline) {
-    long appliedIndex = storage.getMain().readAppliedIndex();
-    return follower.awaitProgress(
-        () -> {
-          GitTable.StoredDraft next =
-              storage.getGit().findDraftAfter(openRecords().readDraftWatermark());
-          return next == null || next.index() > appliedIndex;
-        },
-        deadline);
+    return follower.awaitDrafts(storage.getMain().readAppliedIndex(), deadline);
   }
 
   /** An anchor arrives as a write, and so only on the leader. */

@@ -171,6 +171,16 @@ final class ReadOnlyReplica implements ReadOnlyRepository, FeedSource {
   }
 
   @Override
+  public Tree readTreeOnce(TreeId id) {
+    return logClient.readConfirmingAbsence(() -> storage.getObjects().peekOrReadTree(id));
+  }
+
+  @Override
+  public byte[] readContent(ObjectId id) {
+    return logClient.readConfirmingAbsence(() -> storage.getObjects().readContent(id));
+  }
+
+  @Override
   public BlobRef findBlob(BlobId id) {
     return logClient.readConfirmingAbsence(() -> storage.getObjects().findBlob(id));
   }

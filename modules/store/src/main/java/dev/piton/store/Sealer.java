@@ -184,6 +184,7 @@ final class Sealer implements AutoCloseable {
         () -> planner.findRangeThrough(request.sequence()));
     eviction.evictRanges(bounds -> bounds.afterSequence() < request.sequence());
     eviction.keepTipsLocal();
+    storage.getGit().reclaimSpace(measureSpareBytes());
     boolean hasShrunk;
     do { // With little free space, one pass rewrites only the oldest files.
       hasShrunk = reclaimSpace(COMPACTION_GARBAGE_RATIO);

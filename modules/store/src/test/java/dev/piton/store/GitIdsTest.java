@@ -33,6 +33,7 @@ import dev.piton.store.storage.GitDamage;
 import dev.piton.store.storage.Storage;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -181,6 +182,37 @@ class GitIdsTest extends ClusterTestBase {
 
     var child = (TreeValue.Directory) store.readTree(root).members().getFirst().value();
     assertThat(findObject(1, tree)).isEqualTo(new GitObject.Directory(tree, child.id()));
+  }
+
+  @Test
+  void sealingDeletesIdListsThatAreThenRebuiltUnchanged() throws IOException {
+    List<TreeId> trees = new ArrayList<>();
+    ChangesetId first = landOnTip(store, writeText("d/a", "first"), writeText("d/b", "constant"));
+    for (int index = 0; index < 10; index++) {
+      ChangesetId landed = landOnTip(store, writeText("d/a", "v" + index));
+      TreeId root = store.readChangeset(landed).root();
+      trees.add(root);
+      trees.add(((TreeValue.Directory) store.readTree(root).members().getFirst().value()).id());
+    }
+    readId(2, store.readMain().changeset());
+    cluster.stopStore(2);
+    try (Storage storage = Storage.open(cluster.getDataDirectory(2), _ -> {})) {
+      assertThat(GitDamage.countIdLists(storage)).isEqualTo(22);
+      SealingTest.sealAll(storage);
+      storage.getGit().reclaimSpace(Long.MAX_VALUE);
+      assertThat(GitDamage.countIdLists(storage)).as("lists of the tip").isEqualTo(2);
+    }
+    cluster.startStore(2);
+
+    assertThat(cluster.getStore(2).getGitIndex().readIdLists(trees))
+        .usingRecursiveComparison()
+        .isEqualTo(store.getGitIndex().readIdLists(trees));
+    ChangesetId draft = store.createDraft(ADMIN, createChange(first, writeText("d/c", "draft")));
+    ChangesetId reverted = landOnTip(store, writeText("d/a", "v0"));
+    ChangesetId next = landOnTip(store, writeText("d/c", "next"));
+    for (ChangesetId changeset : List.of(draft, reverted, next)) {
+      assertThat(readId(2, changeset)).isEqualTo(readId(0, changeset));
+    }
   }
 
   private void setAnchor(GitId id) {

@@ -102,7 +102,7 @@ class SealingTest extends ClusterTestBase {
     }
   }
 
-  private static void sealAll(Storage storage) throws IOException {
+  static void sealAll(Storage storage) throws IOException {
     sealThrough(storage, storage.getMain().readTip().sequence(), () -> {});
   }
 

@@ -78,7 +78,7 @@ final class InMemoryGitReplica implements ReplicaGitIndex.Replica, GitRecords.Ta
 
   @Override
   public boolean awaitDrafts(Deadline deadline) {
-    drafts.get().forEach(new CommitDerivation(repository, openRecords())::deriveDraft);
+    new CommitDerivation(repository, openRecords()).deriveDrafts(drafts.get(), Runnable::run);
     return true;
   }
 

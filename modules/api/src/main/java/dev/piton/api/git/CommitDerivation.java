@@ -13,7 +13,15 @@ import dev.piton.model.git.GitId;
 import dev.piton.model.git.GitMapping;
 import dev.piton.model.git.GitType;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,14 +38,18 @@ import org.jspecify.annotations.Nullable;
  * <p>Not thread-safe. Several instances may run at once, since they write equal records.
  */
 public final class CommitDerivation {
+  private static final int GROUP_DRAFT_COUNT = 32;
+
   private final Repository repository;
   private final GitRecords records;
+  private final TreeDerivation trees;
   private byte @Nullable [] anchorIds;
 
   /** {@code repository} is local, and has verified the objects that it returns. */
   public CommitDerivation(Repository repository, GitRecords records) {
     this.repository = repository;
     this.records = records;
+    this.trees = new TreeDerivation(repository, records);
   }
 
   /**
@@ -57,10 +69,48 @@ public final class CommitDerivation {
     }
     for (ChangesetId id : stack) {
       Changeset changeset = repository.readChangeset(id);
-      addCommit(id, changeset, new TreeDerivation(repository, records).deriveRoot(changeset));
+      addCommit(id, changeset, trees.deriveRoot(changeset));
     }
     records.flush();
     return 0;
+  }
+
+  /**
+   * As {@link #deriveDraft} for each of {@code drafts}, in parallel. Returns the length of the
+   * prefix that then has its commits.
+   */
+  public int deriveDrafts(List<ChangesetId> drafts, Executor executor) {
+    // A draft shares the group of its parent, which another group would derive a second time.
+    List<List<ChangesetId>> groups = new ArrayList<>();
+    List<ChangesetId> branchGroup = new ArrayList<>();
+    Map<ChangesetId, List<ChangesetId>> groupsByDraft = new HashMap<>();
+    for (ChangesetId id : drafts) {
+      Changeset changeset = repository.readChangeset(id);
+      List<ChangesetId> group =
+          changeset.isOnBranch() ? branchGroup : groupsByDraft.get(changeset.parent());
+      if (group == null) {
+        if (groups.isEmpty() || groups.getLast().size() >= GROUP_DRAFT_COUNT) {
+          groups.add(new ArrayList<>());
+        }
+        group = groups.getLast();
+      }
+      group.add(id);
+      groupsByDraft.put(id, group);
+    }
+    groups.add(branchGroup);
+    List<CompletableFuture<List<ChangesetId>>> tasks =
+        groups.stream()
+            .filter(group -> !group.isEmpty())
+            .map(group -> CompletableFuture.supplyAsync(() -> deriveGroup(group), executor))
+            .toList();
+    Set<ChangesetId> derived = new HashSet<>();
+    tasks.forEach(task -> derived.addAll(MainDerivation.awaitGroup(task)));
+    return (int) drafts.stream().takeWhile(derived::contains).count();
+  }
+
+  private List<ChangesetId> deriveGroup(List<ChangesetId> drafts) {
+    CommitDerivation derivation = new CommitDerivation(repository, records.createBuffer());
+    return drafts.stream().takeWhile(id -> derivation.deriveDraft(id) == 0).toList();
   }
 
   /** Derives the commit whose root has the id {@code tree}. Its parent must be derived. */

@@ -141,12 +141,17 @@ public final class GitRecords {
     addValue(encodeKey('t', directory.tree().digest().toBytes()), directory.id()::writeTo);
   }
 
+  /** Returns the key of an id list, which may be deleted: it is rebuilt on demand. */
+  public static byte[] encodeListKey(TreeId tree) {
+    return encodeKey('l', tree.digest().toBytes());
+  }
+
   @Nullable GitIdList findIdList(TreeId tree) {
-    return findValue(encodeKey('l', tree.digest().toBytes()), GitIdList::readFrom);
+    return findValue(encodeListKey(tree), GitIdList::readFrom);
   }
 
   void addIdList(TreeId tree, GitIdList list) {
-    addValue(encodeKey('l', tree.digest().toBytes()), list::writeTo);
+    addValue(encodeListKey(tree), list::writeTo);
   }
 
   @Nullable Commit findCommit(ChangesetId changeset) {

@@ -20,6 +20,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,11 +34,16 @@ public final class MainDerivation {
 
   private static final int GROUP_FILE_COUNT = 256;
   private static final int MAX_PENDING_GROUP_COUNT = 16;
-  private static final int GROUP_CHANGESET_COUNT = 16;
+  private static final int GROUP_CHANGESET_COUNT = 32;
 
-  /** A changeset whose blobs are derived. A large or imported one has no {@code edits}. */
+  /** A changeset whose blobs are derived, unless it is large and so has no {@code edits}. */
   private record Step(
-      ChangesetId id, Changeset changeset, @Nullable List<GitTreeEditor.Edit> edits) {}
+      ChangesetId id, Changeset changeset, @Nullable List<GitTreeEditor.Edit> edits) {
+    /** An importer waits for the records of its trees, so the editor would gain nothing. */
+    boolean isSmallImport() {
+      return edits != null && changeset.description().gitCommit() != null;
+    }
+  }
 
   private final Repository repository;
   private final GitRecords records;
@@ -49,7 +55,7 @@ public final class MainDerivation {
   /**
    * @param repository as for {@link CommitDerivation}
    * @param editor keeps its trees for the next instance
-   * @param executor reads changesets and hashes files
+   * @param executor reads changesets, and hashes files and imported trees
    */
   public MainDerivation(
       Repository repository, GitRecords records, GitTreeEditor editor, Executor executor) {
@@ -79,9 +85,16 @@ public final class MainDerivation {
       groups.add(CompletableFuture.supplyAsync(() -> prepareSteps(first, last), executor));
     }
     TreeId root = repository.readChangeset(repository.resolveSequence(sequence)).root();
+    List<Step> imports = new ArrayList<>();
     for (CompletableFuture<List<Step>> group : groups) {
-      for (Step step : Deadline.after(Duration.ofHours(1)).awaitResult(group, "Git blob ids")) {
+      for (Step step : awaitGroup(group)) {
         Changeset changeset = step.changeset();
+        if (step.isSmallImport()) {
+          imports.add(step);
+          continue;
+        }
+        root = deriveImports(root, imports);
+        imports.clear();
         if (step.edits() == null) {
           deriveWithTrees(step.id(), changeset);
         } else {
@@ -94,6 +107,49 @@ public final class MainDerivation {
         root = changeset.root();
       }
     }
+    deriveImports(root, imports);
+  }
+
+  /**
+   * Derives consecutive {@code steps}, and returns the last root. A tree's id depends on its content
+   * alone, so each group starts from {@code base}, the root before them, beside the others.
+   */
+  private TreeId deriveImports(TreeId base, List<Step> steps) {
+    if (steps.isEmpty()) {
+      return base;
+    }
+    records.flush();
+    List<CompletableFuture<List<GitId>>> groups =
+        steps.stream()
+            .map(step -> step.changeset().root())
+            .gather(Gatherers.windowFixed(GROUP_CHANGESET_COUNT))
+            .map(roots -> CompletableFuture.supplyAsync(() -> deriveRoots(base, roots), executor))
+            .toList();
+    Iterator<Step> pending = steps.iterator();
+    for (CompletableFuture<List<GitId>> group : groups) {
+      for (GitId tree : awaitGroup(group)) {
+        Step step = pending.next();
+        addCommitWithTrees(step.id(), step.changeset(), tree);
+      }
+    }
+    return steps.getLast().changeset().root();
+  }
+
+  private List<GitId> deriveRoots(TreeId base, List<TreeId> roots) {
+    GitRecords buffer = records.createBuffer();
+    TreeDerivation derivation = new TreeDerivation(repository, buffer);
+    List<GitId> ids = new ArrayList<>();
+    TreeId previous = base;
+    for (TreeId root : roots) {
+      ids.add(derivation.deriveDirectory(root, previous));
+      previous = root;
+    }
+    buffer.flush();
+    return ids;
+  }
+
+  static <T> T awaitGroup(CompletableFuture<T> group) {
+    return Deadline.after(Duration.ofHours(1)).awaitResult(group, "Git ids");
   }
 
   /**
@@ -116,7 +172,11 @@ public final class MainDerivation {
         && records.findTreeId(changeset.root()) == null) {
       deriveBlobs(changeset);
     }
-    commits.addCommit(id, changeset, trees.deriveRoot(changeset));
+    addCommitWithTrees(id, changeset, trees.deriveRoot(changeset));
+  }
+
+  private void addCommitWithTrees(ChangesetId id, Changeset changeset, GitId tree) {
+    commits.addCommit(id, changeset, tree);
     long sequence = changeset.getLandedSequence();
     records.setMainWatermark(sequence);
     if (records.readTreeWatermark() == sequence - 1) {
@@ -131,9 +191,7 @@ public final class MainDerivation {
     for (long sequence = firstSequence; sequence <= lastSequence; sequence++) {
       ChangesetId id = repository.resolveSequence(sequence);
       Changeset changeset = repository.readChangeset(id);
-      // An importer waits for the records of its trees.
-      if (changeset.files().getFileCount() > GROUP_FILE_COUNT
-          || changeset.description().gitCommit() != null) {
+      if (changeset.files().getFileCount() > GROUP_FILE_COUNT) {
         steps.add(new Step(id, changeset, null));
         continue;
       }

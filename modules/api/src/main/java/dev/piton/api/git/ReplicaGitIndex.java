@@ -126,21 +126,7 @@ public final class ReplicaGitIndex implements GitIndex {
 
   @Override
   public List<GitIdList> readIdLists(List<TreeId> trees) {
-    List<GitIdList> lists =
-        readConfirmingAbsence(
-            records -> findIdLists(records, trees), found -> found.size() == trees.size(), false);
-    if (lists.size() < trees.size()) {
-      throw PitonException.notFound(trees.get(lists.size()).describe() + " has no id list");
-    }
-    return lists;
-  }
-
-  /** The trees that a backlog has left without records are derived on demand. */
-  private List<GitIdList> findIdLists(GitRecords records, List<TreeId> trees) {
-    // In this order, so that an equal pair held at some moment.
-    if (records.readTreeWatermark() >= records.readMainWatermark()) {
-      return trees.stream().map(records::findIdList).takeWhile(Objects::nonNull).toList();
-    }
+    GitRecords records = replica.openRecords();
     try {
       return trees.stream().map(new TreeDerivation(repository, records)::deriveIdList).toList();
     } finally {
@@ -157,7 +143,7 @@ public final class ReplicaGitIndex implements GitIndex {
             found ->
                 absence == Absence.UNCERTAIN
                     || found.stream().noneMatch(GitObject.Missing.class::isInstance),
-            absence == Absence.NO_OBJECT);
+            absence);
     if (isSealed || objects.stream().noneMatch(GitObject.Commit.class::isInstance)) {
       return objects;
     }
@@ -167,7 +153,7 @@ public final class ReplicaGitIndex implements GitIndex {
 
   /** Another store may have named what this one has yet to derive: on main, or in a draft. */
   private <T> T readConfirmingAbsence(
-      Function<GitRecords, T> read, Predicate<T> isComplete, boolean needsTrees) {
+      Function<GitRecords, T> read, Predicate<T> isComplete, Absence absence) {
     T result = read.apply(replica.openRecords());
     if (isComplete.test(result)) {
       return result;
@@ -176,14 +162,14 @@ public final class ReplicaGitIndex implements GitIndex {
     long sequence = replica.getAppliedSequence();
     awaitMain(sequence);
     result = read.apply(replica.openRecords());
-    if (isComplete.test(result)) {
+    if (absence == Absence.NO_COMMIT_OF_MAIN || isComplete.test(result)) {
       return result;
     }
     if (!replica.awaitDrafts(RequestContext.getCurrent().getDeadline())) {
       throw PitonException.unavailable("the store is still deriving the Git ids of drafts");
     }
     result = read.apply(replica.openRecords());
-    if (!needsTrees || isComplete.test(result)) {
+    if (absence == Absence.NO_COMMIT || isComplete.test(result)) {
       return result;
     }
     if (!replica.awaitTrees(sequence, RequestContext.getCurrent().getDeadline())) {

@@ -326,6 +326,18 @@ final class Database implements AutoCloseable {
         blobCompaction.reclaimSpace(rocks, getHandle(Column.OBJECTS), maxGarbageRatio, spareBytes));
   }
 
+  boolean hasColumn(Column column) {
+    return runOperation(_ -> handles.containsKey(column));
+  }
+
+  /** Returns the space of deleted records, unless a copy of the column could fill the disk. */
+  void compactColumn(Column column, long spareBytes) {
+    flushWrites();
+    runOperation(rocks ->
+        handles.containsKey(column)
+            && blobCompaction.compactKeys(rocks, getHandle(column), spareBytes));
+  }
+
   long measureBlobBytes() {
     return runOperation(
         rocks -> rocks.getLongProperty(getHandle(Column.OBJECTS), "rocksdb.live-blob-file-size"));

@@ -5,9 +5,11 @@ import dev.piton.api.git.GitRecords;
 import dev.piton.model.BlobRef;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Decoder;
+import dev.piton.model.Digest;
 import dev.piton.model.Encoder;
 import dev.piton.model.ObjectId;
 import dev.piton.model.PitonException;
+import dev.piton.model.TreeId;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -52,15 +54,34 @@ public final class GitTable {
     return (key, value) -> buffer.addRecord(Column.MAIN, addPrefix(key), value);
   }
 
-  /** Returns the first draft that was stored after the log entry {@code index}. */
-  public @Nullable StoredDraft findDraftAfter(long index) {
-    RecordStreams.KeyValue record =
-        RecordStreams.findRecord(
-            database, Column.MAIN, Keys.DRAFT_PREFIX, Keys.encodeDraft(index + 1));
-    return record == null
-        ? null
-        : new StoredDraft(
-            Keys.decodeNumber(record.key()), new Decoder(record.value()).readChangesetId());
+  /** Deletes the id list of {@code tree}, which is larger than that tree in a pack. */
+  void deleteIdList(WriteBuffer buffer, TreeId tree) {
+    if (database.hasColumn(Column.GIT)) {
+      buffer.deleteRecord(Column.GIT, GitRecords.encodeListKey(tree));
+    }
+  }
+
+  /** Returns the space of the deleted id lists now, instead of at RocksDB's next compactions. */
+  public void reclaimSpace(long spareBytes) {
+    database.compactColumn(Column.GIT, spareBytes);
+  }
+
+  /**
+   * Returns about {@code count} drafts that were stored after the log entry {@code index}. The first
+   * of an entry descends from its others.
+   */
+  public List<StoredDraft> listDraftsAfter(long index, int count) {
+    return RecordStreams.readPage(
+            database,
+            Column.MAIN,
+            Keys.DRAFT_PREFIX,
+            Keys.encodeDraft(index + 1),
+            count * Digest.SIZE_BYTES)
+        .stream()
+        .map(record ->
+            new StoredDraft(
+                Keys.decodeNumber(record.key()), new Decoder(record.value()).readChangesetId()))
+        .toList();
   }
 
   /** Throws unless the content of an archived object exists. */

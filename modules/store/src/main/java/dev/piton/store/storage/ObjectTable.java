@@ -105,6 +105,16 @@ public final class ObjectTable implements TreeSource {
     return readVerified(id, Tree::decode);
   }
 
+  /** As {@link #readTreeOnce}, unless the cache has the tree. */
+  public Tree peekOrReadTree(TreeId id) {
+    Tree tree = parsedTrees.getIfPresent(id);
+    return tree != null ? tree : readTreeOnce(id);
+  }
+
+  public byte[] readContent(ObjectId id) {
+    return readVerified(id, StoredObject::decode);
+  }
+
   /** Parses a tree without caching it, so that a walk of old history does not evict the tip. */
   public Tree parseTree(StoredObject object) {
     Tree tree = parsedTrees.getIfPresent((TreeId) object.id());
@@ -137,7 +147,7 @@ public final class ObjectTable implements TreeSource {
       case Text.Stored(BlobRef blob) -> {
         ByteArrayOutputStream content = new ByteArrayOutputStream();
         listChunks(blob)
-            .forEach(chunk -> content.writeBytes(readVerified(chunk, StoredObject::decode)));
+            .forEach(chunk -> content.writeBytes(readContent(chunk)));
         yield content.toString(UTF_8);
       }
     };

@@ -6,6 +6,7 @@ import dev.piton.io.FileOperations;
 import dev.piton.model.CorruptDataException;
 import dev.piton.model.ObjectId;
 import dev.piton.model.PitonException;
+import dev.piton.model.TreeId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -177,6 +178,9 @@ public record RangeSealer(Storage storage, Executor executor, Runnable stepListe
         id -> {
           if (!isInTip.test(id)) {
             storage.getObjects().deleteObject(buffer, id);
+            if (id instanceof TreeId tree) {
+              storage.getGit().deleteIdList(buffer, tree);
+            }
           }
           if (buffer.isLarge()) {
             sealed.runIfCurrent(catalog, buffer::writeRecords);

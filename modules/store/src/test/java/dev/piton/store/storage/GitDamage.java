@@ -2,9 +2,13 @@ package dev.piton.store.storage;
 
 import java.util.List;
 
-/** Stands for a defect in the derivation of Git ids. */
+/** Inspects the derived Git records, and stands for a defect in their derivation. */
 public final class GitDamage {
   private GitDamage() {}
+
+  public static long countIdLists(Storage storage) {
+    return RecordStreams.streamRecords(storage.getDatabase(), Column.GIT, new byte[] {'l'}).count();
+  }
 
   /** Flips a bit in the id of every derived commit. */
   public static void alterCommitIds(Storage storage) {
