@@ -89,7 +89,9 @@ public sealed interface Revision {
       GitId id = GitId.findValid(commit);
       GitIndex index = repository.getGitIndex();
       GitObject object = id == null ? null : index.peekObject(id);
-      if (object instanceof GitObject.Commit cached && cached.changeset() != null && !cached.isImportedOffMain(repository)) {
+      if (object instanceof GitObject.Commit cached
+          && cached.changeset() != null
+          && !cached.isImportedOffMain(repository)) {
         return cached.changeset();
       }
       try {

@@ -24,8 +24,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Derives the Git ids of every applied changeset and draft, each kind in order. No write waits
- * for it. It skips nothing, since each id depends on its parent's. Thread-safe.
+ * Derives the Git ids of every applied changeset and draft, each kind in order. No write waits for
+ * it. It skips nothing, since each id depends on its parent's. Thread-safe.
  */
 final class GitFollower implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(GitFollower.class);
@@ -60,7 +60,8 @@ final class GitFollower implements AutoCloseable {
           Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8),
           Thread.ofPlatform().name("piton-git-hash-", 0).daemon().factory());
 
-  private final AtomicReference<CompletableFuture<Void>> nextProgress = new AtomicReference<>(new CompletableFuture<>());
+  private final AtomicReference<CompletableFuture<Void>> nextProgress =
+      new AtomicReference<>(new CompletableFuture<>());
   private volatile long derivedSequence;
   private volatile boolean isInconsistent;
   private final AtomicInteger treeWaiterCount = new AtomicInteger();

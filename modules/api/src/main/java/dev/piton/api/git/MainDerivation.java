@@ -111,8 +111,8 @@ public final class MainDerivation {
   }
 
   /**
-   * Derives consecutive {@code steps}, and returns the last root. A tree's id depends on its content
-   * alone, so each group starts from {@code base}, the root before them, beside the others.
+   * Derives consecutive {@code steps}, and returns the last root. A tree's id depends on its
+   * content alone, so each group starts from {@code base}, the root before them, beside the others.
    */
   private TreeId deriveImports(TreeId base, List<Step> steps) {
     if (steps.isEmpty()) {

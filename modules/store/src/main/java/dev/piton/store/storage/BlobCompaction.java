@@ -81,7 +81,8 @@ final class BlobCompaction implements AutoCloseable {
   /** Compacts a column without blob files, and returns false if the space is lacking. */
   boolean compactKeys(RocksDB rocks, ColumnFamilyHandle column, long spareBytes)
       throws RocksDBException {
-    boolean hasSpace = rocks.getLongProperty(column, "rocksdb.live-sst-files-size") <= spareBytes / 2;
+    boolean hasSpace =
+        rocks.getLongProperty(column, "rocksdb.live-sst-files-size") <= spareBytes / 2;
     if (hasSpace) {
       rocks.compactRange(column, null, null, keysOnly);
     }

@@ -67,8 +67,8 @@ public final class GitTable {
   }
 
   /**
-   * Returns about {@code count} drafts that were stored after the log entry {@code index}. The first
-   * of an entry descends from its others.
+   * Returns about {@code count} drafts that were stored after the log entry {@code index}. The
+   * first of an entry descends from its others.
    */
   public List<StoredDraft> listDraftsAfter(long index, int count) {
     return RecordStreams.readPage(

@@ -146,8 +146,7 @@ public final class ObjectTable implements TreeSource {
       case Text.Inline inline -> inline.value();
       case Text.Stored(BlobRef blob) -> {
         ByteArrayOutputStream content = new ByteArrayOutputStream();
-        listChunks(blob)
-            .forEach(chunk -> content.writeBytes(readContent(chunk)));
+        listChunks(blob).forEach(chunk -> content.writeBytes(readContent(chunk)));
         yield content.toString(UTF_8);
       }
     };

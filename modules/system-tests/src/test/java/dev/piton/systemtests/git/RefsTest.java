@@ -84,7 +84,7 @@ class RefsTest {
   void commitThatMainImportsAfterATagResolvesToMainAlsoInACache() {
     runScript(
         """
-        git clone -q %s copy; cd copy; git switch -qc ahead; echo 1 >ahead; git add -A; git commit -qm Ahead
+        cp -a %s copy; cd copy; git switch -qc ahead; echo 1 >ahead; git add -A; git commit -qm Ahead
         git tag ahead; commit=$(git rev-parse HEAD); piton import . --branch main
         git clone -q --depth 1 --branch ahead %s ../served 2>/dev/null
         piton show git:$commit --json | grep '"sequence":null'

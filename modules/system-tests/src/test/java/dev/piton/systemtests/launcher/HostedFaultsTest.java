@@ -255,7 +255,7 @@ class HostedFaultsTest {
     CLUSTER.getApi().landFiles("Old", Map.of("compared", "old\n"));
     CLUSTER.createCommand("branch", "compared", "--rev", "main").runSuccessfully();
     CLUSTER.getApi().landFiles("New", Map.of("compared", "0123456789abcde\n".repeat(50_000)));
-    String arguments = "diff branch:compared main -- compared";
+    String arguments = "diff --from branch:compared --to main compared";
     String expected = createScript("\"$0\" " + arguments).runSuccessfully().getStdout();
     String output =
         runAcrossHostRestart(

@@ -3,7 +3,6 @@ package dev.piton.workspace.files;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.piton.api.RequestContext;
-import dev.piton.model.ChangesetId;
 import dev.piton.model.Limits;
 import dev.piton.model.PitonException;
 import java.io.EOFException;
