@@ -1,5 +1,7 @@
 package dev.piton.store;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.piton.api.ClusterVersion;
 import dev.piton.api.Deadline;
 import dev.piton.api.Repository;
@@ -85,7 +87,7 @@ final class GitFollower implements AutoCloseable {
   /** Returns whether {@code isDerived} became true in time. */
   boolean awaitProgress(BooleanSupplier isDerived, Deadline deadline) {
     while (true) {
-      CompletableFuture<Void> progress = nextProgress.get();
+      CompletableFuture<Void> progress = requireNonNull(nextProgress.get());
       if (isDerived.getAsBoolean()) {
         return true;
       }
@@ -219,7 +221,7 @@ final class GitFollower implements AutoCloseable {
   }
 
   private void wakeWaiters() {
-    nextProgress.getAndSet(new CompletableFuture<>()).complete(null);
+    requireNonNull(nextProgress.getAndSet(new CompletableFuture<>())).complete(null);
   }
 
   private void logFailure(String subject, RuntimeException failure) {

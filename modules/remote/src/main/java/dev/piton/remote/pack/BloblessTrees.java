@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
  * clone, and needs no entry of a tree that the {@link TreeCache} has. Not thread-safe.
  */
 final class BloblessTrees {
-  private static final int MAX_MISS_COUNT = 1024;
+  private static final int MAX_MISS_COUNT = 4096;
 
   /** Gets one part of a tree, as {@link TreeCache} returns it. */
   @FunctionalInterface

@@ -28,7 +28,11 @@ final class Deltas {
   record TreeDelta(GitId base, byte[] delta) {}
 
   /** One blob of a chain. Each is sent as a difference from the one before it, except the first. */
-  record Version(GitId id, BlobId content) {}
+  record Version(GitId id, BlobId content, int sizeBytes) {
+    static Version of(GitObject.Stored blob) {
+      return new Version(blob.id(), blob.content().id(), (int) blob.content().sizeBytes());
+    }
+  }
 
   private record Edit(GitTreeEntry oldEntry, GitTreeEntry newEntry) {}
 
@@ -37,6 +41,7 @@ final class Deltas {
   private final Map<GitId, List<Version>> chainsByLastId = new HashMap<>();
   private final List<Edit> pendingEdits = new ArrayList<>();
   private long heapBytes;
+  private long contentBytes;
 
   /** Returns false if the difference is too large to be worth it. */
   boolean tryAddTree(GitTree base, GitTree tree) {
@@ -54,11 +59,11 @@ final class Deltas {
   }
 
   /**
-   * Appends the pending blobs to chains, in which each is read once, and returns their size.
+   * Appends the pending blobs to chains, in which each is read once.
    *
    * @param wholeSink gets those that cannot be a difference, since one side is large
    */
-  long resolveBlobs(GitObjects objects, Consumer<GitObject> wholeSink) {
+  void resolveBlobs(GitObjects objects, Consumer<GitObject> wholeSink) {
     Map<GitId, GitObject> found = new HashMap<>();
     objects
         .readReferencedObjects(
@@ -69,7 +74,6 @@ final class Deltas {
                 .distinct()
                 .toList())
         .forEach(object -> found.put(object.id(), object));
-    long contentBytes = 0;
     for (Edit edit : pendingEdits) {
       GitObject blob = getObject(edit.newEntry(), found);
       if (blob instanceof GitObject.Stored target
@@ -83,17 +87,16 @@ final class Deltas {
       }
     }
     pendingEdits.clear();
-    return contentBytes;
   }
 
   private void appendVersion(GitObject.Stored base, GitObject.Stored target) {
     List<Version> chain = chainsByLastId.remove(base.id());
     if (chain == null) {
-      chain = new ArrayList<>(List.of(new Version(base.id(), base.content().id())));
+      chain = new ArrayList<>(List.of(Version.of(base)));
       chains.add(chain);
       heapBytes += CHAIN_HEAP_BYTES;
     }
-    chain.add(new Version(target.id(), target.content().id()));
+    chain.add(Version.of(target));
     chainsByLastId.put(target.id(), chain);
     heapBytes += VERSION_HEAP_BYTES;
   }
@@ -118,6 +121,11 @@ final class Deltas {
 
   List<List<Version>> getChains() {
     return chains;
+  }
+
+  /** Returns the size of the versions that the chains send. */
+  long getContentBytes() {
+    return contentBytes;
   }
 
   long getHeapBytes() {

@@ -26,7 +26,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /** Loads the Git objects of one request in batches, through the node's caches. Not thread-safe. */
@@ -36,6 +38,7 @@ public final class GitObjects {
 
   private static final Duration ARCHIVE_POLL_INTERVAL = Duration.ofMillis(250);
   private static final int MIN_GIT_ENTRY_BYTES = 28;
+  private static final int MIN_PARALLEL_TREE_COUNT = 1000;
 
   private final Repository repository;
   private final GitIndex index;
@@ -44,6 +47,7 @@ public final class GitObjects {
   private final Map<GitId, GitTree> syntheticTrees = new HashMap<>();
   private Map<TreeId, Tree> prefetchedTrees = Map.of();
   private Map<TreeId, GitIdList> prefetchedLists = Map.of();
+  private long loadedTreeCount;
 
   /** A pack keeps {@code maxKeptBytes} of the trees that it selects, and loads the others again. */
   public GitObjects(Repository repository, TreeCache treeCache, long maxKeptBytes) {
@@ -65,20 +69,25 @@ public final class GitObjects {
     return maxKeptBytes;
   }
 
+  /** Returns the memory for the batches in progress of a large fetch. */
+  long getBatchBytes() {
+    return Math.clamp(maxKeptBytes / 2, 4 << 20, 16 << 20);
+  }
+
   public GitIndex getIndex() {
     return index;
   }
 
   /** Loads what a hint, or without siblings a view, will need, with one request for id lists. */
   public void prefetchPaths(TreeId root, PathSelection paths, boolean includesSiblings) {
-    prefetchedTrees = PathTrees.collectTrees(root, paths, includesSiblings, this::readTrees);
+    prefetchedTrees = PathTrees.collectTrees(root, paths, includesSiblings, ids -> readTrees(ids, false));
     RequestContext.getCurrent().holdMemory(getPrefetchedBytes());
     prefetchedLists =
         readIdLists(
             prefetchedTrees.entrySet().stream()
                 .filter(tree -> !tree.getValue().hasShards())
                 .map(Map.Entry::getKey)
-                .toList());
+                .toList(), false);
   }
 
   long getPrefetchedBytes() {
@@ -117,7 +126,7 @@ public final class GitObjects {
 
   /**
    * Returns each of {@code refs} by its id, in a few round trips; or null if {@code isAccepted}
-   * rejects their heap size, which is known before most of that is allocated.
+   * rejects their heap size, which it gets as it grows, before most of that is allocated.
    */
   public @Nullable Map<GitId, GitTree> tryLoadTrees(
       Collection<TreeRef> refs, LongPredicate isAccepted) {
@@ -144,17 +153,16 @@ public final class GitObjects {
         default -> throw new CorruptDataException("Git object " + object.id() + " is not a tree");
       }
     }
-    Map<TreeId, Tree> objects = readTrees(sources.values());
-    long entryCount =
-        objects.values().stream().mapToLong(GitObjects::countEntries).sum()
-            + archivedTrees.stream()
-                .mapToLong(tree -> tree.content().sizeBytes() / MIN_GIT_ENTRY_BYTES)
-                .sum();
-    if (!isAccepted.test(entryCount * GitTree.ENTRY_HEAP_BYTES)) {
+    long archivedBytes =
+        archivedTrees.stream().mapToLong(tree -> tree.content().sizeBytes()).sum()
+            / MIN_GIT_ENTRY_BYTES
+            * GitTree.ENTRY_HEAP_BYTES;
+    Map<TreeId, List<GitTreeEntry>> entries =
+        tryBuildEntries(sources.values(), heapBytes -> isAccepted.test(archivedBytes + heapBytes));
+    if (entries == null) {
       return null;
     }
     loadArchivedTrees(archivedTrees, trees);
-    Map<TreeId, List<GitTreeEntry>> entries = buildEntries(objects);
     sources.forEach((id, source) ->
         trees.put(
             id, new GitTree(new TreeRef(id, source), requireNonNull(entries.get(source)), null)));
@@ -163,96 +171,127 @@ public final class GitObjects {
 
   /** Returns the Git entries of {@code directory}, in Piton's order. */
   public List<GitTreeEntry> loadEntries(TreeId directory) {
-    Map<TreeId, Tree> objects = readTrees(List.of(directory));
-    RequestContext.getCurrent()
-        .holdMemory(
-            countEntries(requireNonNull(objects.get(directory))) * GitTree.ENTRY_HEAP_BYTES);
-    return requireNonNull(buildEntries(objects).get(directory));
+    Map<TreeId, List<GitTreeEntry>> entries =
+        tryBuildEntries(
+            List.of(directory),
+            heapBytes -> {
+              RequestContext.getCurrent().holdMemory(heapBytes);
+              return true;
+            });
+    return requireNonNull(requireNonNull(entries).get(directory));
   }
 
-  private Map<TreeId, Tree> readTrees(Collection<TreeId> ids) {
-    Map<TreeId, Tree> trees = new LinkedHashMap<>();
-    repository
-        .readObjects(addPrefetched(ids, prefetchedTrees, trees))
-        .forEach(object -> trees.put((TreeId) object.id(), repository.parseTree(object)));
-    return trees;
+  private Map<TreeId, Tree> readTrees(Collection<TreeId> ids, boolean isParallel) {
+    return readValues(
+        ids,
+        prefetchedTrees,
+        isParallel,
+        slice -> repository.readObjects(slice).stream().map(repository::parseTree).toList());
   }
 
-  private Map<TreeId, GitIdList> readIdLists(List<TreeId> ids) {
-    Map<TreeId, GitIdList> lists = new HashMap<>();
-    List<TreeId> misses = addPrefetched(ids, prefetchedLists, lists);
-    for (int start = 0; start < misses.size(); start += GitIndex.MAX_BATCH_COUNT) {
-      List<TreeId> batch =
-          misses.subList(start, Math.min(misses.size(), start + GitIndex.MAX_BATCH_COUNT));
-      List<GitIdList> batchLists = index.readIdLists(batch);
-      for (int position = 0; position < batch.size(); position++) {
-        lists.put(batch.get(position), batchLists.get(position));
-      }
-    }
-    return lists;
+  private Map<TreeId, GitIdList> readIdLists(List<TreeId> ids, boolean isParallel) {
+    return readValues(
+        ids,
+        prefetchedLists,
+        isParallel,
+        slice ->
+            slice.stream()
+                .gather(Gatherers.windowFixed(GitIndex.MAX_BATCH_COUNT))
+                .flatMap(batch -> index.readIdLists(batch).stream())
+                .toList());
   }
 
-  /** Copies the values of {@code ids} that {@code source} has, and returns the other ids. */
-  private static <V> List<TreeId> addPrefetched(
-      Collection<TreeId> ids, Map<TreeId, V> source, Map<TreeId, V> target) {
+  private static <V> Map<TreeId, V> readValues(
+      Collection<TreeId> ids,
+      Map<TreeId, V> prefetched,
+      boolean isParallel,
+      Function<List<TreeId>, List<V>> reader) {
+    Map<TreeId, V> values = new LinkedHashMap<>();
     List<TreeId> misses = new ArrayList<>();
     for (TreeId id : ids) {
-      V value = source.get(id);
+      V value = prefetched.get(id);
       if (value == null) {
         misses.add(id);
       } else {
-        target.put(id, value);
+        values.put(id, value);
       }
     }
-    return misses;
+    List<V> loaded = isParallel ? ParallelReads.readSlices(misses, reader) : reader.apply(misses);
+    for (int position = 0; position < misses.size(); position++) {
+      values.put(misses.get(position), loaded.get(position));
+    }
+    return values;
   }
 
-  private static long countEntries(Tree tree) {
-    return tree.hasShards()
-        ? tree.members().stream().mapToLong(Tree.Member::entryCount).sum()
-        : tree.members().size();
-  }
-
-  /** {@code directories} has the first object of each. */
-  private Map<TreeId, List<GitTreeEntry>> buildEntries(Map<TreeId, Tree> directories) {
+  /** Versions of a wide directory share most shards, whose entries are built and charged once. */
+  private @Nullable Map<TreeId, List<GitTreeEntry>> tryBuildEntries(
+      Collection<TreeId> directories, LongPredicate isAccepted) {
+    // A small fetch keeps to one request for each step.
+    boolean isParallel = loadedTreeCount >= MIN_PARALLEL_TREE_COUNT;
     Map<TreeId, Tree> objects = new HashMap<>();
     List<TreeId> unsharded = new ArrayList<>();
-    for (Map<TreeId, Tree> level = directories; !level.isEmpty(); ) {
+    Map<TreeId, Tree> level = readTrees(directories, isParallel);
+    long heapBytes = level.values().stream().mapToLong(GitObjects::estimateDirectoryBytes).sum();
+    do {
       objects.putAll(level);
       Set<TreeId> shards = new LinkedHashSet<>();
-      level.forEach((id, tree) -> {
-        if (tree.hasShards()) {
-          tree.members().forEach(shard -> shards.add(((Tree.Shard) shard).value().id()));
-        } else {
-          unsharded.add(id);
+      for (Map.Entry<TreeId, Tree> object : level.entrySet()) {
+        if (!object.getValue().hasShards()) {
+          unsharded.add(object.getKey());
+          continue;
         }
-      });
-      shards.removeIf(objects::containsKey);
-      level = readTrees(shards);
-    }
-    Map<TreeId, GitIdList> lists = readIdLists(unsharded);
+        for (Tree.Member member : object.getValue().members()) {
+          TreeId id = ((Tree.Shard) member).value().id();
+          if (!objects.containsKey(id) && shards.add(id)) {
+            heapBytes +=
+                Math.min(member.entryCount(), Tree.MAX_ENTRY_COUNT) * GitTree.ENTRY_HEAP_BYTES;
+          }
+        }
+      }
+      if (!isAccepted.test(heapBytes)) {
+        return null;
+      }
+      level = readTrees(shards, isParallel);
+    } while (!level.isEmpty());
+    loadedTreeCount += objects.size();
     Map<TreeId, List<GitTreeEntry>> entriesById = new HashMap<>();
-    for (TreeId directory : directories.keySet()) {
-      List<GitTreeEntry> entries =
-          new ArrayList<>(requireNonNull(objects.get(directory)).members().size());
-      addEntries(directory, objects, lists, entries);
-      entriesById.put(directory, entries);
+    readIdLists(unsharded, isParallel)
+        .forEach((id, list) -> {
+          List<GitTreeEntry> entries = new ArrayList<>(list.getIdCount());
+          GitTreeEntry.addEntries(requireNonNull(objects.get(id)), list, entries);
+          entriesById.put(id, entries);
+        });
+    for (TreeId directory : directories) {
+      if (!entriesById.containsKey(directory)) {
+        List<GitTreeEntry> entries = new ArrayList<>();
+        addShardEntries(requireNonNull(objects.get(directory)), objects, entriesById, entries);
+        entriesById.put(directory, entries);
+      }
     }
     return entriesById;
   }
 
-  private static void addEntries(
-      TreeId id,
+  /** Returns the heap of a directory without that of its shards. */
+  private static long estimateDirectoryBytes(Tree tree) {
+    long shardedCount =
+        tree.hasShards() ? tree.members().stream().mapToLong(Tree.Member::entryCount).sum() : 0;
+    return (long) tree.members().size() * GitTree.ENTRY_HEAP_BYTES
+        + shardedCount * GitTree.SHARED_ENTRY_HEAP_BYTES;
+  }
+
+  private static void addShardEntries(
+      Tree tree,
       Map<TreeId, Tree> objects,
-      Map<TreeId, GitIdList> lists,
+      Map<TreeId, List<GitTreeEntry>> entriesById,
       List<GitTreeEntry> entries) {
-    Tree tree = requireNonNull(objects.get(id));
-    if (!tree.hasShards()) {
-      GitTreeEntry.addEntries(tree, requireNonNull(lists.get(id)), entries);
-      return;
-    }
-    for (Tree.Member shard : tree.members()) {
-      addEntries(((Tree.Shard) shard).value().id(), objects, lists, entries);
+    for (Tree.Member member : tree.members()) {
+      TreeId shard = ((Tree.Shard) member).value().id();
+      List<GitTreeEntry> built = entriesById.get(shard);
+      if (built != null) {
+        entries.addAll(built);
+      } else {
+        addShardEntries(requireNonNull(objects.get(shard)), objects, entriesById, entries);
+      }
     }
   }
 

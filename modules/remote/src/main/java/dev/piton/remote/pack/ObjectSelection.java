@@ -208,7 +208,8 @@ public final class ObjectSelection {
     // The cache may drop a tree before it is sent. One of a small fetch was added only just now.
     boolean loadsAgain =
         keptBytes >= objects.getMaxKeptBytes() || getPlanBytes() > LARGE_PLAN_BYTES;
-    recordProgress(loadsAgain ? TreeBatches.MAX_BATCH_BYTES : 0);
+    long chainBytes = Math.min(deltas.getContentBytes(), objects.getBatchBytes());
+    recordProgress(loadsAgain ? objects.getBatchBytes() : chainBytes);
   }
 
   private void addRoot(
@@ -278,8 +279,7 @@ public final class ObjectSelection {
           addLooseObject(blob);
         }
       }
-      long deltaBytes = deltas.resolveBlobs(objects, this::addLooseObject);
-      contentBytes += deltaBytes;
+      deltas.resolveBlobs(objects, this::addLooseObject);
     }
   }
 
@@ -388,7 +388,7 @@ public final class ObjectSelection {
     context.restartDeadline();
     context.checkDeadline();
     long planBytes = getPlanBytes();
-    context.expectResponseBytes(planBytes > LARGE_PLAN_BYTES ? Long.MAX_VALUE : contentBytes);
+    context.expectResponseBytes(planBytes > LARGE_PLAN_BYTES ? Long.MAX_VALUE : getContentBytes());
     context.holdMemory(planBytes + objects.getPrefetchedBytes() + batchBytes);
     progressListener.run();
   }
@@ -414,7 +414,7 @@ public final class ObjectSelection {
 
   /** Returns the size of the blobs. */
   public long getContentBytes() {
-    return contentBytes;
+    return contentBytes + deltas.getContentBytes();
   }
 
   public List<CommitNode> getCommits() {

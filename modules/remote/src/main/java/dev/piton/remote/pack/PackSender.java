@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.GitObject;
 import dev.piton.api.Repository;
-import dev.piton.api.RequestContext;
 import dev.piton.api.Want;
 import dev.piton.model.BlobDecoder;
 import dev.piton.model.BlobDecoder.ContentSink;
@@ -19,11 +18,8 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Gatherers;
 
 /** Streams the objects of an {@link ObjectSelection}. Not thread-safe. */
 public final class PackSender {
@@ -36,6 +32,7 @@ public final class PackSender {
   private final Repository repository;
   private final ObjectSelection selection;
   private final PackWriter writer;
+  private final ChainSender chainSender;
   private final BlobDecoder decoder = new BlobDecoder();
   private final List<BlobId> pendingBlobs = new ArrayList<>();
 
@@ -44,6 +41,7 @@ public final class PackSender {
     this.repository = objects.getRepository();
     this.selection = selection;
     this.writer = writer;
+    this.chainSender = new ChainSender(repository, writer, objects.getBatchBytes());
   }
 
   /** After a failure the pack lacks its checksum, so no client accepts it. */
@@ -79,16 +77,7 @@ public final class PackSender {
     for (Deltas.TreeDelta tree : selection.getDeltas().getTrees()) {
       writer.writeDelta(tree.base(), tree.delta(), false);
     }
-    writeChains(selection.getDeltas().getChains());
-  }
-
-  private void writeChains(List<List<Deltas.Version>> chains) {
-    ChainWriter chainWriter = new ChainWriter(chains.iterator());
-    chains.stream()
-        .flatMap(List::stream)
-        .map(Deltas.Version::content)
-        .gather(Gatherers.windowFixed(BATCH_BLOB_COUNT))
-        .forEach(batch -> fetchBlobs(batch, chainWriter));
+    chainSender.sendChains(selection.getDeltas().getChains());
   }
 
   /** Writes a prefix of {@code plans}, and returns its length. */
@@ -149,38 +138,5 @@ public final class PackSender {
         ids,
         objects -> repository.fetch(ids.stream().<Want>map(Want.Single::new).toList(), objects),
         sink);
-  }
-
-  /** Gets the content of every version of each chain, in order, and holds only the last. */
-  private final class ChainWriter implements ContentSink {
-    private final Iterator<List<Deltas.Version>> chains;
-    private List<Deltas.Version> chain = List.of();
-    private int index;
-    private byte[] base = {};
-
-    ChainWriter(Iterator<List<Deltas.Version>> chains) {
-      this.chains = chains;
-    }
-
-    @Override
-    public void acceptContent(byte[] buffer, int length, boolean isCompressible)
-        throws IOException {
-      byte[] content = Arrays.copyOf(buffer, length);
-      if (index == chain.size()) {
-        chain = chains.next();
-        index = 0;
-        // A first version adds nothing to the response.
-        RequestContext.getCurrent().restartDeadline();
-      } else {
-        byte[] delta = DeltaEncoder.encodeDelta(base, content);
-        if (delta == null) {
-          writer.writeObject(GitType.BLOB, content, isCompressible);
-        } else {
-          writer.writeDelta(chain.get(index - 1).id(), delta, isCompressible);
-        }
-      }
-      base = content;
-      index++;
-    }
   }
 }

@@ -12,8 +12,7 @@ import java.util.function.LongConsumer;
  * its first object arrives, so the batch size adapts. Not thread-safe.
  */
 final class TreeBatches {
-  private static final int MAX_ITEM_COUNT = 1024;
-  static final long MAX_BATCH_BYTES = 4 << 20;
+  private static final int MAX_ITEM_COUNT = 4096;
 
   /** A prefix of the items, and their trees. */
   record Batch<T>(List<T> items, Map<GitId, GitTree> trees) {}
@@ -37,7 +36,7 @@ final class TreeBatches {
           objects.tryLoadTrees(
               items.stream().flatMap(item -> treeLister.apply(item).stream()).toList(),
               sizeBytes -> acceptBatch(items.size(), sizeBytes));
-      long fittingCount = items.size() * (MAX_BATCH_BYTES / 2) / Math.max(1, batchBytes);
+      long fittingCount = items.size() * (objects.getBatchBytes() / 2) / Math.max(1, batchBytes);
       if (trees == null || items.size() == itemCount) {
         itemCount = Math.clamp(fittingCount, 1, Math.min(4 * itemCount, MAX_ITEM_COUNT));
       }
@@ -49,7 +48,7 @@ final class TreeBatches {
 
   private boolean acceptBatch(int count, long sizeBytes) {
     batchBytes = sizeBytes;
-    if (count > 1 && sizeBytes > MAX_BATCH_BYTES) {
+    if (count > 1 && sizeBytes > objects.getBatchBytes()) {
       return false;
     }
     memoryCharge.accept(sizeBytes);

@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -76,11 +77,12 @@ final class PushedObjects {
           });
     }
     if (!refs.isEmpty()) {
+      AtomicLong chargedBytes = new AtomicLong();
       Map<GitId, GitTree> loaded =
           objects.tryLoadTrees(
               refs,
               heapBytes -> {
-                context.addParsedBytes(heapBytes);
+                context.addParsedBytes(heapBytes - chargedBytes.getAndSet(heapBytes));
                 return true;
               });
       requireNonNull(loaded).forEach((id, tree) -> addTree(id, tree.entries()));
