@@ -63,6 +63,26 @@ class DeltaTest extends RemoteFixture {
     assertThat(directory.resolve("b/d/edited3")).hasContent(contents.getLast());
   }
 
+  /**
+   * It has enough trees to be read in parallel, and its root's versions share two levels of shards.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {"--no-tags", "--filter=blob:none"})
+  void historyOfAWideDirectoryIsComplete(String option) throws Exception {
+    repository.landFiles(
+        IntStream.range(0, 4500).mapToObj(index -> writeText(index + "/f", "" + index)).toList());
+    for (int round = 0; round < 40; round++) {
+      repository.landFiles(writeText(random.nextInt(6000) + "/f", "edit " + round));
+    }
+
+    runGit("clone -q --bare " + option + " " + getUrl() + " a");
+
+    assertComplete("a");
+    assertThat(listObjects("a"))
+        .filteredOn(line -> line.contains(" tree "))
+        .hasSize(4500 + 41 + 40);
+  }
+
   private String editText(String text) {
     StringBuilder edited = new StringBuilder(text);
     for (int count = random.nextInt(4); count >= 0; count--) {

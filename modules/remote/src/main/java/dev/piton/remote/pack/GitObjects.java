@@ -80,14 +80,16 @@ public final class GitObjects {
 
   /** Loads what a hint, or without siblings a view, will need, with one request for id lists. */
   public void prefetchPaths(TreeId root, PathSelection paths, boolean includesSiblings) {
-    prefetchedTrees = PathTrees.collectTrees(root, paths, includesSiblings, ids -> readTrees(ids, false));
+    prefetchedTrees =
+        PathTrees.collectTrees(root, paths, includesSiblings, ids -> readTrees(ids, false));
     RequestContext.getCurrent().holdMemory(getPrefetchedBytes());
     prefetchedLists =
         readIdLists(
             prefetchedTrees.entrySet().stream()
                 .filter(tree -> !tree.getValue().hasShards())
                 .map(Map.Entry::getKey)
-                .toList(), false);
+                .toList(),
+            false);
   }
 
   long getPrefetchedBytes() {
