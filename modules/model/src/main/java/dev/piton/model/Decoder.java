@@ -75,6 +75,15 @@ public final class Decoder {
     return position < limit;
   }
 
+  int getPosition() {
+    return position;
+  }
+
+  /** Skips what {@link #readBytes} or {@link #readString} would read. */
+  void skipBytes() {
+    var _ = consumeBytes(readInt());
+  }
+
   public int readByte() {
     return bytes[consumeBytes(1)] & 0xff;
   }

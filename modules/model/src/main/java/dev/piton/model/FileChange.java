@@ -49,6 +49,13 @@ public record FileChange(
         .writeOptional(copySource, CopySource::writeTo);
   }
 
+  /** Skips what {@link #readFrom} would read, without the cost of validating the path. */
+  static void skip(Decoder decoder) {
+    decoder.skipBytes();
+    var _ = decoder.readOptional(TreeValue::readFrom);
+    var _ = decoder.readOptional(CopySource::readFrom);
+  }
+
   public static FileChange readFrom(Decoder decoder) {
     return new FileChange(
         decoder.readPath(),

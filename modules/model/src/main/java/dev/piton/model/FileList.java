@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record FileList(List<FileChange> files, List<Page> pages) {
   public static final FileList EMPTY = new FileList(List.of(), List.of());
-  private static final int VERSION = 1;
+  static final int VERSION = 1;
 
   /** A child node, which holds {@code fileCount} files up to and including {@code lastPath}. */
   public record Page(FileListId id, RepositoryPath lastPath, long fileCount) {
@@ -21,7 +21,7 @@ public record FileList(List<FileChange> files, List<Page> pages) {
       encoder.writeDigest(id.digest()).writePath(lastPath).writeVarint(fileCount);
     }
 
-    private static Page readFrom(Decoder decoder) {
+    static Page readFrom(Decoder decoder) {
       return new Page(
           new FileListId(decoder.readDigest()), decoder.readPath(), decoder.readVarint());
     }
@@ -81,18 +81,15 @@ public record FileList(List<FileChange> files, List<Page> pages) {
   /** Returns the change of exactly {@code path}, or null. Reads one page per level. */
   public @Nullable FileChange findFile(
       Function<ObjectId, StoredObject> reader, RepositoryPath path) {
-    return findFile(path, id -> decode(reader.apply(id)));
+    return findFile(path, id -> FileListPage.decode(reader.apply(id)));
   }
 
   /** The same, for a {@code pageReader} that may keep the pages that it has decoded. */
   public @Nullable FileChange findFile(
-      RepositoryPath path, Function<FileListId, FileList> pageReader) {
-    for (Page page : pages) {
-      if (page.lastPath().compareTo(path) >= 0) {
-        return pageReader.apply(page.id()).findFile(path, pageReader);
-      }
-    }
-    return files.stream().filter(file -> file.path().equals(path)).findFirst().orElse(null);
+      RepositoryPath path, Function<FileListId, FileListPage> pageReader) {
+    return pages.isEmpty()
+        ? files.stream().filter(file -> file.path().equals(path)).findFirst().orElse(null)
+        : FileListPage.findFileBelow(pages, path, pageReader);
   }
 
   public void writeTo(Encoder encoder) {

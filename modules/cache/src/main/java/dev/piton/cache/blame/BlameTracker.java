@@ -2,6 +2,7 @@ package dev.piton.cache.blame;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.model.FileListPage;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.piton.api.Blame;
@@ -40,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  * upstream request. Thread-safe.
  */
 public final class BlameTracker {
-  private static final int MAX_PAGE_ENTRY_COUNT = 5000;
+  private static final int PAGE_CACHE_BYTES = 2 << 20;
 
   /** Of both versions. A longer diff needs a memory budget, which the stores have. */
   private static final int MAX_DIFF_LINE_COUNT = 100_000;
@@ -48,10 +49,10 @@ public final class BlameTracker {
   final BlameVersions versions;
 
   /** Each file of a wide land would otherwise decode its page again. */
-  private final Cache<FileListId, FileList> pages =
+  private final Cache<FileListId, FileListPage> pages =
       Caffeine.newBuilder()
-          .maximumWeight(MAX_PAGE_ENTRY_COUNT)
-          .<FileListId, FileList>weigher((_, page) -> page.files().size() + page.pages().size())
+          .maximumWeight(PAGE_CACHE_BYTES)
+          .<FileListId, FileListPage>weigher((_, page) -> page.estimateHeapBytes())
           .executor(Runnable::run)
           .build();
 
@@ -222,10 +223,10 @@ public final class BlameTracker {
     return new BlameVersions.Version(blame, blob, touch.sequence());
   }
 
-  private FileList readPage(FileListId id) {
-    FileList page = pages.getIfPresent(id);
+  private FileListPage readPage(FileListId id) {
+    FileListPage page = pages.getIfPresent(id);
     if (page == null) {
-      page = FileList.decode(objects.readObject(id));
+      page = FileListPage.decode(objects.readObject(id));
       pages.put(id, page);
     }
     return page;

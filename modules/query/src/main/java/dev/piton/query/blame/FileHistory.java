@@ -2,6 +2,7 @@ package dev.piton.query.blame;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.model.FileListPage;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.piton.api.Blobs;
@@ -40,13 +41,17 @@ final class FileHistory {
   /** Where the predecessor is found: the copy source, or the same path in the parent. */
   record Source(ChangesetId changeset, RepositoryPath path) {}
 
-  private static final int CACHED_PAGE_COUNT = 64;
+  private static final long PAGE_CACHE_BYTES = Runtime.getRuntime().maxMemory() / 32;
 
   private final Repository repository;
 
   /** Many files share a large last change, and decoding one of its pages costs more than a diff. */
-  private final Cache<FileListId, FileList> pages =
-      Caffeine.newBuilder().maximumSize(CACHED_PAGE_COUNT).executor(Runnable::run).build();
+  private final Cache<FileListId, FileListPage> pages =
+      Caffeine.newBuilder()
+          .maximumWeight(PAGE_CACHE_BYTES)
+          .<FileListId, FileListPage>weigher((_, page) -> page.estimateHeapBytes())
+          .executor(Runnable::run)
+          .build();
 
   FileHistory(Repository repository) {
     this.repository = repository;
@@ -78,16 +83,9 @@ final class FileHistory {
   }
 
   private @Nullable FileChange findChange(Changeset changeset, RepositoryPath path) {
-    FileList node = changeset.files();
-    while (!node.pages().isEmpty()) {
-      node =
-          node.pages().stream()
-              .filter(page -> page.lastPath().compareTo(path) >= 0)
-              .findFirst()
-              .map(page -> pages.get(page.id(), id -> FileList.decode(repository.readObject(id))))
-              .orElse(FileList.EMPTY);
-    }
-    return node.files().stream().filter(file -> file.path().equals(path)).findFirst().orElse(null);
+    return changeset
+        .files()
+        .findFile(path, page -> pages.get(page, id -> FileListPage.decode(repository.readObject(id))));
   }
 
   /** Returns null if {@code write} created its file, or if the predecessor is past the limit. */
