@@ -13,22 +13,31 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 
 /** Asks peers for their reports. Thread-safe. */
-public record ReportClient(TransportClient client) {
+public record ReportClient(TransportClient client) implements OverlappedReads.ReportSource {
   static final Duration TIMEOUT = Duration.ofSeconds(2);
   private static final Duration MIN_DISTANCE = Duration.ofMillis(20);
   private static final byte[] NO_BODY = {};
 
-  /** Fails at once for a peer that is not known to accept the request. */
-  CompletableFuture<VoterReport> requestReport(String peerId) {
+  @Override
+  public CompletableFuture<VoterReport> requestReport(String peerId) {
     return client
         .callPeer(peerId, MessageType.READ_REPORT, NO_BODY, TIMEOUT)
-        .thenApply(response -> {
-          try {
-            return VoterReport.decode(response, client.getIncarnations());
-          } catch (IOException e) {
-            throw new UncheckedIOException(e);
-          }
-        });
+        .thenApply(this::decodeReport);
+  }
+
+  @Override
+  public CompletableFuture<VoterReport> requestReportOnAlternateConnection(String peerId) {
+    return client
+        .callPeerOnAlternateConnection(peerId, MessageType.READ_REPORT, NO_BODY, TIMEOUT)
+        .thenApply(this::decodeReport);
+  }
+
+  private VoterReport decodeReport(byte[] response) {
+    try {
+      return VoterReport.decode(response, client.getIncarnations());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /**
@@ -55,7 +64,8 @@ public record ReportClient(TransportClient client) {
         .findFirst();
   }
 
-  boolean isCurrentProcess(String nodeId, long processId) {
+  @Override
+  public boolean isCurrentProcess(String nodeId, long processId) {
     return client.getIncarnations().isCurrent(nodeId, processId);
   }
 }

@@ -28,6 +28,8 @@ public enum MessageType {
   /** Each traffic class has its own connection, so that heartbeats never queue behind bulk data. */
   enum TrafficClass {
     CONTROL,
+    /** No type has this class; see {@link TransportClient#callPeerOnAlternateConnection}. */
+    ALTERNATE,
     LOG,
     SNAPSHOT
   }

@@ -72,6 +72,22 @@ public final class TransportClient implements AutoCloseable {
     return response;
   }
 
+  /**
+   * As {@link #callPeer}, on a second connection, which does not stall together with the first. It
+   * uses the first while the second is not known to accept {@code type}.
+   */
+  public CompletableFuture<byte[]> callPeerOnAlternateConnection(
+      String peerId, MessageType type, byte[] body, Duration timeout) {
+    var response = new CompletableFuture<byte[]>();
+    try {
+      getConnection(new Route(peerId, MessageType.TrafficClass.ALTERNATE))
+          .startCall(type, body, timeout, response);
+      return response;
+    } catch (IOException _) {
+      return callPeer(peerId, type, body, timeout);
+    }
+  }
+
   private synchronized ClientConnection getConnection(Route route) throws IOException {
     if (closed) {
       throw new IOException("the transport is closed");
