@@ -153,9 +153,24 @@ final class AttemptPlanner<E> {
         getElapsedNanos() >= hedgeNanos
             || pending.keySet().stream()
                 .allMatch(current -> selector.getProbeDelayNanos(current) > OVERDUE_PROBE_NANOS);
+    E hedgeTarget = candidates.stream().filter(this::isIndependent).findFirst().orElse(null);
     boolean isHedged =
-        isOverdue && !candidates.isEmpty() && call.kind().isHedged && tryAcquireExtraAttempt();
-    return isHedged ? candidates.getFirst() : null;
+        isOverdue && hedgeTarget != null && call.kind().isHedged && tryAcquireExtraAttempt();
+    return isHedged ? hedgeTarget : null;
+  }
+
+  /**
+   * Returns false if {@code next} would only forward the call to a leader that already has it. Such
+   * hedges multiply the load of a leader that is slow because of its load.
+   */
+  private boolean isIndependent(E next) {
+    return !call.kind().mayWrite()
+        || isResponsiveLeader(next)
+        || pending.keySet().stream().noneMatch(this::isResponsiveLeader);
+  }
+
+  private boolean isResponsiveLeader(E endpoint) {
+    return selector.isResponsiveLeader(endpoint, OVERDUE_PROBE_NANOS);
   }
 
   private long getHedgeDelayNanos() {

@@ -113,7 +113,7 @@ public final class EndpointHealth {
     };
   }
 
-  private boolean isLeader() {
+  boolean isLeader() {
     return lastProbe == ProbeResult.LEADER;
   }
 

@@ -169,6 +169,14 @@ final class EndpointSelector<E> {
     return health == null ? 0 : health.getProbeDelayNanos(clock.getAsLong());
   }
 
+  /** Returns whether {@code endpoint} is the leader of the stores, and responds to its probes. */
+  synchronized boolean isResponsiveLeader(E endpoint, long maxProbeDelayNanos) {
+    EndpointHealth health = endpoints.get(endpoint);
+    return health != null
+        && health.isLeader()
+        && health.getProbeDelayNanos(clock.getAsLong()) <= maxProbeDelayNanos;
+  }
+
   /** Returns whether every node is down, so that this client is itself isolated. */
   synchronized boolean isEveryEndpointDown() {
     return rankCandidates().getFirst().status().isDown();

@@ -6,6 +6,7 @@ import static dev.piton.client.routing.RoutingPolicy.HOST;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.function.Consumer;
 import dev.piton.client.routing.EndpointHealth.Status;
 import dev.piton.client.transport.Call;
 import dev.piton.client.transport.ProbeResult;
@@ -53,6 +54,26 @@ class AttemptPlannerTest {
     call.recordSuccess("a");
 
     assertThat(List.of("a", "b")).allMatch(node -> host.selector.getStatus(node) == Status.HEALTHY);
+  }
+
+  @Test
+  void landLeavesTheLeaderOnlyOnceItIsUnresponsiveOrReplaced() {
+    List<Consumer<ScriptedClient>> faults =
+        List.of(
+            central -> central.pauseNode("a"),
+            central -> central.setResult("a", ProbeResult.READY),
+            central -> central.setResult("b", ProbeResult.LEADER));
+    for (Consumer<ScriptedClient> fault : faults) {
+      ScriptedClient central = new ScriptedClient(CENTRAL, "a", "b");
+      central.setResult("a", ProbeResult.LEADER);
+      central.advanceMillis(500);
+      AttemptPlanner<String> call = central.startCall(Call.Kind.LAND);
+      assertThat(countAttempts(central, List.of(call), 2000)).isOne();
+
+      fault.accept(central);
+
+      assertThat(central.advanceUntil(() -> "b".equals(call.pollAttempt()))).isLessThan(400);
+    }
   }
 
   @Test
