@@ -98,6 +98,11 @@ public interface Repository extends ObjectSource {
   /** Creates a durable changeset off main, whose parent is the change's base. */
   ChangesetId createDraft(Caller caller, Change change);
 
+  /** As {@link #createDraft}, for a cache, which saves its client a round trip with the objects. */
+  default DraftBundle createDraftBundle(Caller caller, Change change) {
+    return DraftBundle.readBundle(this, createDraft(caller, change));
+  }
+
   /** Returns the map to Git's objects, without a request. */
   default GitIndex getGitIndex() {
     return new GitIndexService(this);

@@ -1,5 +1,6 @@
 package dev.piton.cache;
 
+import dev.piton.api.DraftBundle;
 import dev.piton.api.Blame;
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
@@ -252,7 +253,9 @@ public abstract sealed class CacheRepository implements Repository, AutoCloseabl
 
   @Override
   public ChangesetId createDraft(Caller caller, Change change) {
-    return upstream.beginRequest().createDraft(caller, change);
+    DraftBundle bundle = upstream.beginRequest().createDraftBundle(caller, change);
+    upstream.admitBundle(bundle.objects(), objects);
+    return bundle.draft();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.piton.client;
 
+import dev.piton.api.DraftBundle;
 import dev.piton.api.Blame;
 import dev.piton.api.BlameBatch;
 import dev.piton.api.Caller;
@@ -239,10 +240,16 @@ public class HttpRepository implements Repository, FeedSource {
 
   @Override
   public ChangesetId createDraft(Caller caller, Change change) {
-    return callRpc(
-        Rpc.CREATE_DRAFT,
-        caller.ensureDraftKey(),
-        ContentUploader.uploadContent(this, caller, change));
+    return sendDraft(Rpc.CREATE_DRAFT, caller, change);
+  }
+
+  @Override
+  public DraftBundle createDraftBundle(Caller caller, Change change) {
+    return sendDraft(Rpc.CREATE_DRAFT_BUNDLE, caller, change);
+  }
+
+  private <A> A sendDraft(Rpc<Change, A> rpc, Caller caller, Change change) {
+    return callRpc(rpc, caller.ensureDraftKey(), ContentUploader.uploadContent(this, caller, change));
   }
 
   @Override

@@ -141,12 +141,7 @@ public final class MainReader {
 
   private TipBundle readBundle(MainRequest request) {
     TipBundle bundle = upstream.beginRequest().readMain(request);
-    try {
-      bundle.objects().forEach(upstream::recordObject);
-      objects.admitObjects(bundle.objects().stream().map(objects::verifyObject).toList());
-    } catch (CorruptDataException _) {
-      // The objects are optional: a fetch loads the rest, and reports the damage if it recurs.
-    }
+    upstream.admitBundle(bundle.objects(), objects);
     return TipBundle.of(bundle.tip());
   }
 

@@ -1,5 +1,8 @@
 package dev.piton.cache.upstream;
 
+import dev.piton.model.CorruptDataException;
+import dev.piton.cache.objects.ObjectCache;
+import java.util.List;
 import dev.piton.api.Blame;
 import dev.piton.api.BlameBatch;
 import dev.piton.api.Repository;
@@ -53,6 +56,16 @@ public final class Upstream {
     RequestContext.getCurrent().beginUpstreamWork();
     blameBatchCount.increment();
     return repository.readBlames(request);
+  }
+
+  /** Counts and caches the objects that came with a response. */
+  public void admitBundle(List<StoredObject> bundle, ObjectCache cache) {
+    try {
+      bundle.forEach(this::recordObject);
+      cache.admitObjects(bundle.stream().map(cache::verifyObject).toList());
+    } catch (CorruptDataException _) {
+      // The objects are optional: a fetch loads the rest, and reports the damage if it recurs.
+    }
   }
 
   public void recordObject(StoredObject object) {

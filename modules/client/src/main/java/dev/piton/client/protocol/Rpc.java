@@ -1,5 +1,6 @@
 package dev.piton.client.protocol;
 
+import dev.piton.api.DraftBundle;
 import dev.piton.api.Blame;
 import dev.piton.api.BlameBatch;
 import dev.piton.api.Caller;
@@ -205,6 +206,14 @@ public record Rpc<Q, A>(
       create(
           "create-draft", Kind.WRITE, ChangeCodecs.CHANGE, CHANGESET_ID, Repository::createDraft);
 
+  public static final Rpc<Change, DraftBundle> CREATE_DRAFT_BUNDLE =
+      create(
+          "create-draft-bundle",
+          Kind.WRITE,
+          ChangeCodecs.CHANGE,
+          new Codec<>(DraftBundle::writeTo, DraftBundle::readFrom),
+          Repository::createDraftBundle);
+
   public static final Rpc<Change, ChangesetId> STAGE_DRAFT =
       create(
           "stage-draft",
@@ -265,6 +274,7 @@ public record Rpc<Q, A>(
           PUT_OBJECTS,
           LAND,
           CREATE_DRAFT,
+          CREATE_DRAFT_BUNDLE,
           STAGE_DRAFT,
           UPDATE_DRAFTS,
           LIST_DRAFTS,

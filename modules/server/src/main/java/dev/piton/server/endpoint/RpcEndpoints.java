@@ -1,5 +1,6 @@
 package dev.piton.server.endpoint;
 
+import dev.piton.api.DraftBundle;
 import dev.piton.api.Caller;
 import dev.piton.api.FeedSource;
 import dev.piton.api.LandResult;
@@ -96,6 +97,8 @@ public final class RpcEndpoints {
       exchange.getReadRecord().addChangeset(landed.changeset());
     } else if (response instanceof ChangesetId draft) {
       exchange.getReadRecord().addChangeset(draft);
+    } else if (response instanceof DraftBundle bundle) {
+      exchange.getReadRecord().addChangeset(bundle.draft());
     } else if (response instanceof LandResult result) {
       exchange
           .getReadRecord()

@@ -37,14 +37,17 @@ class WriteRoundTripsTest {
     assertThat(Collections.min(requestCounts)).isEqualTo(1);
   }
 
-  /** The second request of a commit reads its draft, whose key may have named another one. */
+  /** A commit reads its draft, whose file list here has a page of its own. */
   @Test
-  void commitWaitsForTwoRequestsAndTheLandOfItsDraftForOne() throws IOException {
+  void commitWaitsForOneRequestAndSoDoesTheLandOfItsDraft() throws IOException {
     Path workspace = checkOutDirectory("commit");
     List<Long> commitCounts = new ArrayList<>();
     List<Long> landCounts = new ArrayList<>();
     for (int index = 0; index < RUN_COUNT; index++) {
       Files.writeString(workspace.resolve("commit/" + FILE), "version " + index);
+      for (int fileIndex = 0; fileIndex < 30; fileIndex++) {
+        Files.writeString(workspace.resolve("commit/" + FILE + fileIndex), "version " + index);
+      }
       long startCount = readRequestCount("region");
       commitCounts.add(countRequests("host", workspace, "commit", "-m", "edit " + index));
       Polling.waitUntil(
@@ -52,7 +55,7 @@ class WriteRoundTripsTest {
           () -> readRequestCount("region") >= startCount + 2);
       landCounts.add(countRequests("region", workspace, "land"));
     }
-    assertThat(Collections.min(commitCounts)).isEqualTo(2);
+    assertThat(Collections.min(commitCounts)).isEqualTo(1);
     assertThat(Collections.min(landCounts)).isEqualTo(1);
     assertThat(CLUSTER.createCommand("cat", "commit/" + FILE).runSuccessfully().getStdout())
         .isEqualTo("version " + (RUN_COUNT - 1));
