@@ -15,7 +15,7 @@ import java.util.List;
  * next. The objects only save a fetch: any of them may be missing, and none is verified yet.
  */
 public record DraftBundle(ChangesetId draft, List<StoredObject> objects) {
-  /** A longer list is left out, since the response shares its connection with reads of main. */
+  /** A longer list is left out, since the caches do not charge a request for its response. */
   private static final int MAX_FILE_COUNT = 256;
 
   /** Throws no error of {@code source}, because an error would deny that the draft exists. */

@@ -1,9 +1,9 @@
 package dev.piton.cache;
 
-import dev.piton.api.DraftBundle;
 import dev.piton.api.Blame;
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
+import dev.piton.api.DraftBundle;
 import dev.piton.api.DraftService;
 import dev.piton.api.FeedSource;
 import dev.piton.api.GitIndex;

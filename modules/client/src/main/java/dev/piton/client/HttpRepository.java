@@ -1,11 +1,11 @@
 package dev.piton.client;
 
-import dev.piton.api.DraftBundle;
 import dev.piton.api.Blame;
 import dev.piton.api.BlameBatch;
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
 import dev.piton.api.Deadline;
+import dev.piton.api.DraftBundle;
 import dev.piton.api.DraftService;
 import dev.piton.api.FeedEvent;
 import dev.piton.api.FeedSource;
@@ -249,7 +249,8 @@ public class HttpRepository implements Repository, FeedSource {
   }
 
   private <A> A sendDraft(Rpc<Change, A> rpc, Caller caller, Change change) {
-    return callRpc(rpc, caller.ensureDraftKey(), ContentUploader.uploadContent(this, caller, change));
+    return callRpc(
+        rpc, caller.ensureDraftKey(), ContentUploader.uploadContent(this, caller, change));
   }
 
   @Override

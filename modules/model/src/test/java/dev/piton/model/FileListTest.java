@@ -3,10 +3,10 @@ package dev.piton.model;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Comparator;
-import java.util.Random;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -51,7 +51,8 @@ class FileListTest {
   }
 
   private static FileChange createRandomChange(int number, Random random) {
-    String directory = List.of("a", "a-b", "a/b", "\u00e9", "\ud83d\ude00", "\uff5e").get(number % 6);
+    String directory =
+        List.of("a", "a-b", "a/b", "\u00e9", "\ud83d\ude00", "\uff5e").get(number % 6);
     RepositoryPath path = RepositoryPath.of(directory + "/" + number);
     TreeValue value =
         new TreeValue.File(

@@ -2,7 +2,6 @@ package dev.piton.cache.blame;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.piton.model.FileListPage;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.piton.api.Blame;
@@ -20,8 +19,8 @@ import dev.piton.cache.upstream.Upstream;
 import dev.piton.model.BlobId;
 import dev.piton.model.Changeset;
 import dev.piton.model.FileChange;
-import dev.piton.model.FileList;
 import dev.piton.model.FileListId;
+import dev.piton.model.FileListPage;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeId;
 import dev.piton.model.TreeValue;

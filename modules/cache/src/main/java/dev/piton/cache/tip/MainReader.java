@@ -9,7 +9,6 @@ import dev.piton.api.TipBundle;
 import dev.piton.cache.objects.ObjectCache;
 import dev.piton.cache.upstream.Upstream;
 import dev.piton.model.ChangesetId;
-import dev.piton.model.CorruptDataException;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
 import java.time.Duration;

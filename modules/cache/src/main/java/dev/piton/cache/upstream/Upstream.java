@@ -1,15 +1,15 @@
 package dev.piton.cache.upstream;
 
-import dev.piton.model.CorruptDataException;
-import dev.piton.cache.objects.ObjectCache;
-import java.util.List;
 import dev.piton.api.Blame;
 import dev.piton.api.BlameBatch;
 import dev.piton.api.Repository;
 import dev.piton.api.RequestContext;
+import dev.piton.cache.objects.ObjectCache;
 import dev.piton.model.ChangesetId;
+import dev.piton.model.CorruptDataException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
+import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 

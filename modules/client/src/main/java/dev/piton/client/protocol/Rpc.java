@@ -1,10 +1,10 @@
 package dev.piton.client.protocol;
 
-import dev.piton.api.DraftBundle;
 import dev.piton.api.Blame;
 import dev.piton.api.BlameBatch;
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
+import dev.piton.api.DraftBundle;
 import dev.piton.api.DraftEvents;
 import dev.piton.api.DraftPage;
 import dev.piton.api.DraftQuery;

@@ -34,7 +34,12 @@ public final class CallExecutor {
   private static final int DECODED_SIZE_FACTOR = 5;
 
   private static final Set<String> DRAFT_WRITE_TARGETS =
-      Set.of(Rpc.CREATE_DRAFT.path(), Rpc.CREATE_DRAFT_BUNDLE.path(), Rpc.UPDATE_DRAFTS.path(), "/v1/rebase", "/v1/revert");
+      Set.of(
+          Rpc.CREATE_DRAFT.path(),
+          Rpc.CREATE_DRAFT_BUNDLE.path(),
+          Rpc.UPDATE_DRAFTS.path(),
+          "/v1/rebase",
+          "/v1/revert");
 
   /** Consumes a successful response. An IOException counts as a failed attempt. */
   private interface ResponseReader<T> {

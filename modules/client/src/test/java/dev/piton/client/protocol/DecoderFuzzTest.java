@@ -5,9 +5,9 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.piton.api.DraftBundle;
 import dev.piton.api.Blame;
 import dev.piton.api.BlameBatch;
+import dev.piton.api.DraftBundle;
 import dev.piton.api.DraftEvents;
 import dev.piton.api.DraftPage;
 import dev.piton.api.DraftQuery;
@@ -145,7 +145,8 @@ class DecoderFuzzTest {
     checkRpc(values, Rpc.PUT_OBJECTS, values.createList(values::createBlob), true);
     checkRpc(values, Rpc.LAND, values.createLandRequest(), values.createLandResult());
     checkRpc(values, Rpc.CREATE_DRAFT, values.createChange(), id);
-    checkRpc(values, Rpc.CREATE_DRAFT_BUNDLE, values.createChange(), new DraftBundle(id, List.of()));
+    checkRpc(
+        values, Rpc.CREATE_DRAFT_BUNDLE, values.createChange(), new DraftBundle(id, List.of()));
     checkRpc(
         values,
         Rpc.UPDATE_DRAFTS,

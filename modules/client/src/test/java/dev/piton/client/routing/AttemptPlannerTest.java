@@ -6,7 +6,6 @@ import static dev.piton.client.routing.RoutingPolicy.HOST;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.function.Consumer;
 import dev.piton.client.routing.EndpointHealth.Status;
 import dev.piton.client.transport.Call;
 import dev.piton.client.transport.ProbeResult;
@@ -18,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 

@@ -1,12 +1,12 @@
 package dev.piton.consensus.quorum;
 
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.NavigableMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -16,9 +16,9 @@ import org.jspecify.annotations.Nullable;
  * which then asks a quorum. Here the follower asks all of them at once, and a {@link ReadRound}
  * decides. No clock is involved. Thread-safe.
  *
- * <p>Every round needs the leader's report, and a TCP connection stalls for up to a round trip after
- * a lost packet or while BBR measures its round trip. Overlapping rounds therefore alternate between
- * two connections to the leader, and a confirmed round also completes the earlier ones.
+ * <p>Every round needs the leader's report, and a TCP connection stalls for up to a round trip
+ * after a lost packet or while BBR measures its round trip. Overlapping rounds therefore alternate
+ * between two connections to the leader, and a confirmed round also completes the earlier ones.
  */
 public final class OverlappedReads {
   /** The peers, as a round sees them. */

@@ -2,7 +2,6 @@ package dev.piton.query.blame;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.piton.model.FileListPage;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.piton.api.Blobs;
@@ -13,8 +12,8 @@ import dev.piton.model.BlobRef;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.FileChange;
-import dev.piton.model.FileList;
 import dev.piton.model.FileListId;
+import dev.piton.model.FileListPage;
 import dev.piton.model.Limits;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeValue;
@@ -85,7 +84,8 @@ final class FileHistory {
   private @Nullable FileChange findChange(Changeset changeset, RepositoryPath path) {
     return changeset
         .files()
-        .findFile(path, page -> pages.get(page, id -> FileListPage.decode(repository.readObject(id))));
+        .findFile(
+            path, page -> pages.get(page, id -> FileListPage.decode(repository.readObject(id))));
   }
 
   /** Returns null if {@code write} created its file, or if the predecessor is past the limit. */

@@ -1,7 +1,7 @@
 package dev.piton.server.endpoint;
 
-import dev.piton.api.DraftBundle;
 import dev.piton.api.Caller;
+import dev.piton.api.DraftBundle;
 import dev.piton.api.FeedSource;
 import dev.piton.api.LandResult;
 import dev.piton.api.Repository;

@@ -43,6 +43,9 @@ public final class LogClient {
   /** A leader without a quorum steps down much sooner, so this only bounds a stalled disk. */
   public static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(8);
 
+  /** Well below an election, whose end it may leave unnoticed for this long. */
+  private static final Duration MAX_UNCHECKED_WAIT = Duration.ofMillis(160);
+
   private static final Logger LOG = LoggerFactory.getLogger(LogClient.class);
 
   private final String nodeId;
@@ -293,7 +296,11 @@ public final class LogClient {
    * replaced {@code leaderId}. A paused leader never responds, so the election ends the wait.
    */
   public boolean awaitUnderLeader(Future<?> future, Optional<String> leaderId, Deadline deadline) {
-    while (!Deadline.after(RETRY_INTERVAL).awaitCompletion(future)) {
+    // Each check wakes two threads, so the first follows the time that a response should take.
+    long expectedNanos = Math.min(2 * getQuorumRoundTrip().toNanos(), MAX_UNCHECKED_WAIT.toNanos());
+    for (Duration interval = RETRY_INTERVAL.plusNanos(expectedNanos);
+        !Deadline.after(interval).awaitCompletion(future);
+        interval = RETRY_INTERVAL) {
       Optional<String> currentId = log.getLeaderId();
       if (deadline.isExpired() || (currentId.isPresent() && !currentId.equals(leaderId))) {
         return false;
