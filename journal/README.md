@@ -111,6 +111,7 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 - [The checkout process and cold checkouts, against the baseline](checkout-process.md)
 - [The timeline of one checkout](checkout-timeline.md)
 - [The tail on a one-core host](host-tail.md)
+- [Shortest job first on a host's core](shortest-job-first.md)
 - [What each read-path change gains by itself](read-gains.md)
 - [Compiling once on a one-core host](host-compilation.md)
 - [What a request costs a host cache](host-request-cost.md)

@@ -15,7 +15,7 @@ public final class RequestWaits {
 
   /** What a request waits for. */
   public enum Cause {
-    /** A slot, memory, or the turn of a large response. */
+    /** A slot, memory, or the turn of a larger job. */
     ADMISSION,
     /** A read of main. */
     MAIN,
@@ -41,8 +41,17 @@ public final class RequestWaits {
     }
     RequestWaits waits = CURRENT.get();
     waits.isWaiting = true;
+    // While a job waits for its client, that client probably needs a core.
+    JobScheduler.Job job =
+        cause != Cause.CLIENT && JobScheduler.CURRENT.isBound() ? JobScheduler.CURRENT.get() : null;
+    if (job != null) {
+      job.setBlocked(true);
+    }
     long startNanos = System.nanoTime();
     return () -> {
+      if (job != null) {
+        job.setBlocked(false);
+      }
       waits.isWaiting = false;
       waits.addNanos(cause, System.nanoTime() - startNanos);
     };

@@ -2,6 +2,7 @@ package dev.piton.cli.hosted;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.api.JobScheduler;
 import dev.piton.api.Repository;
 import dev.piton.api.query.Queries;
 import dev.piton.cli.framework.Invocation;
@@ -91,8 +92,9 @@ public final class HostedCommands implements HostRoutes {
 
   private void serveCommand(String name, Repository repository, Queries queries, Exchange exchange)
       throws IOException {
-    try {
+    try (JobScheduler.Job job = JobScheduler.SHARED.beginJob()) {
       MemoryCharge.beginCharging()
+          .where(JobScheduler.CURRENT, job)
           .run(
               () -> new JobSession(repository, queries, mounts, exchange).runCommand(name, runner));
     } catch (UncheckedIOException e) {

@@ -3,6 +3,7 @@ package dev.piton.workspace.checkout;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.BundledObjects;
+import dev.piton.api.JobScheduler;
 import dev.piton.api.MainRequest;
 import dev.piton.api.ObjectSource;
 import dev.piton.api.PrefetchedTrees;
@@ -53,11 +54,6 @@ public final class Download implements AutoCloseable {
 
   /** A speculative walk that has received more files continues, whatever its size. */
   private static final int MAX_DISCARDED_FILE_COUNT = 500;
-
-  /**
-   * Makes a job of about 1,500 files a large response, which holds nothing that small jobs need.
-   */
-  private static final long FILE_WEIGHT_BYTES = 16 << 10;
 
   private static final int MAX_RETAINED_BYTES = 2 << 20;
 
@@ -284,11 +280,19 @@ public final class Download implements AutoCloseable {
           Limits.checkLimit("files count", totalFileCount, maxFileCount);
         }
         if (sink != null && sink.needsContent()) {
-          RequestContext.getCurrent()
-              .expectResponseBytes(totalBytes + FILE_WEIGHT_BYTES * totalFileCount);
+          reportWork();
         }
       }
       selectedValues.put(path, value);
+    }
+
+    private void reportWork() {
+      long knownBytes = totalBytes + JobScheduler.FILE_WEIGHT_BYTES * totalFileCount;
+      long doneBytes = sizeBytes + JobScheduler.FILE_WEIGHT_BYTES * fileCount;
+      // The paths that the walk has not reached count as the mean of the others.
+      JobScheduler.expectWork(knownBytes / (selectedValues.size() + 1) * paths.size() - doneBytes);
+      // From about 1,500 files it is a large response, which holds nothing that small jobs need.
+      RequestContext.getCurrent().expectResponseBytes(knownBytes);
     }
 
     private boolean isConfirmedTip() {

@@ -2,6 +2,7 @@ package dev.piton.workspace.files;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.piton.api.JobScheduler;
 import dev.piton.api.RequestContext;
 import dev.piton.model.Limits;
 import dev.piton.model.PitonException;
@@ -223,6 +224,7 @@ public final class JobChannel {
 
   /** {@code listener} must not throw or use this channel. The reply may have {@code replyBytes}. */
   void sendBatched(Request request, int replyBytes, Consumer<Reply> listener) {
+    JobScheduler.beginWork(JobScheduler.FILE_WEIGHT_BYTES + request.data().length + replyBytes);
     writeRequest(request, FLAG_REPLY | FLAG_BATCH);
     addPending(Pending.of(request, replyBytes, listener));
     limitPending();
@@ -230,6 +232,7 @@ public final class JobChannel {
 
   /** As {@link #sendBatched}, for operations from {@link #encodeBatched} and their data. */
   void sendEncoded(byte[] bytes, int sizeBytes, List<Pending> listeners) {
+    JobScheduler.beginWork(JobScheduler.FILE_WEIGHT_BYTES * listeners.size() + sizeBytes);
     writeBytes(bytes, 0, sizeBytes);
     listeners.forEach(this::addPending);
     limitPending();
@@ -371,7 +374,9 @@ public final class JobChannel {
   /** Sends {@code length} bytes of the request's data, in as many operations as they need. */
   void sendData(Request request, int offset, int length) {
     for (int done = 0; done < length; done += MAX_DATA_BYTES) {
-      writeRequest(request, FLAG_DEFERRED, offset + done, Math.min(length - done, MAX_DATA_BYTES));
+      int sizeBytes = Math.min(length - done, MAX_DATA_BYTES);
+      JobScheduler.beginWork(sizeBytes);
+      writeRequest(request, FLAG_DEFERRED, offset + done, sizeBytes);
     }
   }
 
