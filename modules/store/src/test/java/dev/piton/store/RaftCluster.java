@@ -45,15 +45,18 @@ final class RaftCluster implements AutoCloseable {
     CertificateAuthority authority =
         CertificateAuthority.create(directory.resolve("ca.p12"), "test");
     authority.writeTrustStore(directory.resolve("trust.p12"));
+    List<ServerSocket> reservations = new ArrayList<>(); // Keeps the three ports distinct.
     for (String nodeId : List.of("store-0", "store-1", "store-2")) {
       authority.issueKeyStore(
           directory.resolve(nodeId + ".p12"),
           new NodeIdentity(nodeId, dev.piton.config.Role.STORE),
           List.of(HOST),
           Instant.now().plus(Duration.ofDays(1)));
-      try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.ofLiteral(HOST))) {
-        voters.add(new Voter(nodeId, HOST, socket.getLocalPort()));
-      }
+      reservations.add(new ServerSocket(0, 1, InetAddress.ofLiteral(HOST)));
+      voters.add(new Voter(nodeId, HOST, reservations.getLast().getLocalPort()));
+    }
+    for (ServerSocket reservation : reservations) {
+      reservation.close();
     }
     for (Voter voter : voters) {
       startStore(voter.nodeId());

@@ -201,7 +201,7 @@ class GitRemoteTest {
         "git init -q $d; git -C $d fetch -q --no-tags --depth 1 piton::/git/repo.git " + id;
     runScript("d=first; " + fetch);
     HttpApi host = CLUSTER.getApi();
-    double requestCount = host.readMetric("piton_upstream_requests_total");
+    double requestCount = host.readMetric("upstream_requests_total");
     TestNode store = CLUSTER.getNodes("store").getFirst();
     CLUSTER.stopNode(store, Signal.KILL);
 
@@ -210,7 +210,7 @@ class GitRemoteTest {
     assertThat(runScript("for d in 1 8; do git -C $d show FETCH_HEAD:libs/core/b; done"))
         .isEqualTo("outageoutage");
     assertThat(host.getJson("/v1/show?rev=git:" + id).get("git_id").asString()).isEqualTo(id);
-    assertThat(host.readMetric("piton_upstream_requests_total")).isEqualTo(requestCount);
+    assertThat(host.readMetric("upstream_requests_total")).isEqualTo(requestCount);
   }
 
   private static String findAll(String text, String regex, String replacement) {

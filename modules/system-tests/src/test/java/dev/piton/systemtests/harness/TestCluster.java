@@ -62,6 +62,11 @@ public final class TestCluster implements AutoCloseable {
   private static TestCluster startNodes(TestCluster cluster, Object... options) {
     try {
       cluster.runClusterCommand("up", options);
+      // A store is ready before it has recorded that its log is complete, which a fault may need.
+      for (TestNode store : cluster.getNodes("store")) {
+        Path marker = store.dataDirectory().resolve("store/raft/incomplete");
+        Polling.waitUntil("the complete log of " + store.name(), () -> Files.notExists(marker));
+      }
       return cluster;
     } catch (RuntimeException | AssertionError e) {
       cluster.close();

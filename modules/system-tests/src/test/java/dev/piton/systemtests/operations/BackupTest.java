@@ -240,13 +240,15 @@ class BackupTest {
                 .start()) {
       Polling.waitUntil(
           "a whole new file and a partial one",
-          () ->
-              FileOperations.listDirectory(filesDirectory).stream()
-                      .anyMatch(file ->
-                          !previousFiles.contains(file)
-                              && !file.endsWith("partial")
-                              && file.toFile().length() >= BLOB_FILE_BYTES)
-                  && filesDirectory.resolve("partial").toFile().length() >= BLOB_FILE_BYTES / 4);
+          () -> {
+            assertThat(command.getHandle().isAlive()).as(command::readStderr).isTrue();
+            return FileOperations.listDirectory(filesDirectory).stream()
+                    .anyMatch(file ->
+                        !previousFiles.contains(file)
+                            && !file.endsWith("partial")
+                            && file.toFile().length() >= BLOB_FILE_BYTES)
+                && filesDirectory.resolve("partial").toFile().length() >= BLOB_FILE_BYTES / 4;
+          });
       if (isKilled) {
         command.getHandle().destroyForcibly();
       } else {

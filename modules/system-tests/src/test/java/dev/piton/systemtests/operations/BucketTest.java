@@ -21,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -47,14 +48,14 @@ class BucketTest {
         .parseJson();
   }
 
-  /** The lag bounds the age of the oldest write that the bucket lacks. */
-  private static void waitUntilArchived(HttpApi leader) {
+  /** The lag bounds the age of the oldest write that the bucket lacks. A follower reports 0. */
+  private static void waitUntilArchived(Supplier<HttpApi> leader) {
     long startNanos = System.nanoTime();
     Polling.waitUntil(
         "a lag below the time since the last land",
         () -> {
           double elapsedSeconds = (System.nanoTime() - startNanos) / 1e9;
-          double lagSeconds = leader.readMetric("bucket_lag_seconds");
+          double lagSeconds = leader.get().readMetric("bucket_lag_seconds");
           return lagSeconds > 0 && lagSeconds + 0.001 < elapsedSeconds;
         });
   }
@@ -83,7 +84,7 @@ class BucketTest {
         cluster.stopNode(leader, Signal.KILL);
         cluster.findLeader();
         last = cluster.getApi().landFiles("last", Map.of("a", "2"));
-        waitUntilArchived(cluster.getApi(cluster.findLeader()));
+        waitUntilArchived(() -> cluster.getApi(cluster.findLeader()));
       }
 
       assertThat(restore(bucketFile, "all").get("changeset").asString()).isEqualTo(last);
@@ -101,7 +102,7 @@ class BucketTest {
     try (TestCluster cluster =
         TestCluster.start("--stores", 1, "--regions", 1, "--hosts", 1, "--bucket", bucketFile)) {
       cluster.getApi().landFiles("first", Map.of("a", "1"));
-      waitUntilArchived(cluster.getApi(cluster.findLeader()));
+      waitUntilArchived(() -> cluster.getApi(cluster.findLeader()));
     }
     LocalCluster second =
         LocalCluster.create(
@@ -115,7 +116,7 @@ class BucketTest {
           .runSuccessfully();
       HttpApi api = new HttpApi(second.getNode("store-0").url().toString(), second.getToken());
       last = api.landFiles("last", Map.of("a", "2"));
-      waitUntilArchived(api);
+      waitUntilArchived(() -> api);
     } finally {
       second.kill();
     }
@@ -139,7 +140,7 @@ class BucketTest {
           .landFiles("Leak", Map.of("first", "line\n".repeat(100_000), "secret", "marker"));
       cluster.getApi().landFiles("Fix", Map.of("secret", "empty"));
       cluster.createCommand("redact", Digest.compute("marker".getBytes(UTF_8))).runSuccessfully();
-      waitUntilArchived(cluster.getApi(cluster.findLeader()));
+      waitUntilArchived(() -> cluster.getApi(cluster.findLeader()));
     }
     LocalCluster restored =
         LocalCluster.create(

@@ -61,7 +61,7 @@ class HostWarmUpTest {
     CLUSTER.waitForLogMessage(host, "warmed up: round_count=50");
     assertThat(api.getJson("/v1/status").get("sequence").asLong()).isZero();
     assertThat(api.getJson("/v1/status").get("upstream_requests").asLong()).isZero();
-    assertThat(api.readMetric("piton_cache_memory_bytes")).isZero();
+    assertThat(api.readMetric("cache_memory_bytes")).isZero();
     assertThat(api.sendRequest("GET", "/metrics", new byte[0]).body())
         .asString()
         .contains("piton_cache_memory_bytes")

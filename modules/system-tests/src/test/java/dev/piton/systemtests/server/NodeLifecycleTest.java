@@ -13,6 +13,7 @@ import dev.piton.systemtests.harness.CommandResult;
 import dev.piton.systemtests.harness.Polling;
 import dev.piton.systemtests.harness.Signal;
 import dev.piton.systemtests.harness.TestCluster;
+import dev.piton.systemtests.harness.TestCommand;
 import dev.piton.systemtests.harness.TestNode;
 import java.io.IOException;
 import java.net.URI;
@@ -91,16 +92,16 @@ class NodeLifecycleTest {
     TestNode damaged = stores.get(0);
     TestNode rolledBack = stores.get(1);
     cluster.getApi().landFiles("first", Map.of("first", "content"));
-    waitForCompleteLogs();
     cluster.stopNode(stores.get(2), Signal.TERM);
     cluster.findLeader();
     Path stateDirectory = rolledBack.dataDirectory().resolve("store");
     Path oldState = cluster.allocatePath();
-    try (Stream<Path> paths = Files.walk(stateDirectory)) {
-      for (Path path : paths.toList()) {
-        Files.copy(path, oldState.resolve(stateDirectory.relativize(path)));
-      }
-    }
+    Polling.waitUntil(
+        "a copy during which the running store deletes no file",
+        () -> {
+          FileOperations.deleteRecursively(oldState);
+          return TestCommand.of("cp", "-r", stateDirectory, oldState).run().exitCode() == 0;
+        });
     String tip = cluster.getApi().landFiles("second", Map.of("second", "content"));
     cluster.stopNode(damaged, Signal.KILL);
     cluster.stopNode(rolledBack, Signal.KILL);
@@ -135,7 +136,6 @@ class NodeLifecycleTest {
     TestNode holder = stores.get(0);
     TestNode witness = stores.get(1);
     cluster.getApi().landFiles("first", Map.of("first", "content"));
-    waitForCompleteLogs();
     cluster.stopNode(stores.get(2), Signal.TERM);
     cluster.findLeader();
     String tip = cluster.getApi().landFiles("second", Map.of("second", "content"));
@@ -159,15 +159,6 @@ class NodeLifecycleTest {
     assertThat(holder.dataDirectory().resolve("damaged/1").toFile().list()).containsExactly("raft");
   }
 
-  private void waitForCompleteLogs() {
-    Polling.waitUntil(
-        "complete logs",
-        () ->
-            cluster.getNodes("store").stream()
-                .allMatch(store ->
-                    Files.notExists(store.dataDirectory().resolve("store/raft/incomplete"))));
-  }
-
   /** The first store has the only intact database, unless every {@code term} is damaged instead. */
   @ParameterizedTest
   @ValueSource(strings = {"log/0000000000000000001", "identity", "term"})
@@ -175,7 +166,6 @@ class NodeLifecycleTest {
     cluster.getApi().landFiles("first", Map.of("first", "content"));
     String tip = cluster.getApi().landFiles("second", Map.of("second", "content"));
     List<TestNode> stores = cluster.getNodes("store");
-    waitForCompleteLogs();
     stores.forEach(store -> assertThat(cluster.getApi(store).readTip()).isEqualTo(tip));
     stores.forEach(store -> cluster.stopNode(store, Signal.TERM));
     for (TestNode store : stores) {
