@@ -64,6 +64,10 @@ final class BlobImporter {
     this.contentBytes = contentBytes;
   }
 
+  long getContentBytes() {
+    return contentBytes.sum();
+  }
+
   /** The file's content is durable after the uploader's next flush. */
   ImportedFile importFile(GitFile file) throws IOException {
     if (file.mode() == FileMode.SUBMODULE) {

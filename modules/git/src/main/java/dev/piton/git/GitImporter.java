@@ -46,6 +46,10 @@ public final class GitImporter {
   static final int MAX_BATCH_FILE_COUNT = 10_000;
 
   private static final int MAX_ATTEMPTS_WITHOUT_PROGRESS = 10;
+
+  /** A store with a low disk delays an import while it seals a range, of up to 16 GiB. */
+  private static final Duration SEALING_TIMEOUT = Duration.ofMinutes(15);
+
   private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(200);
 
   private final GitSource git;
@@ -281,13 +285,15 @@ public final class GitImporter {
         new LandRequest.OfImport(
             "import-" + UUID.randomUUID(), tip, batch.stream().map(Conversion::commit).toList());
     LandResult result =
-        Retries.sendRequest(() -> {
-          LandResult attempt = repository.land(caller, request);
-          if (attempt instanceof LandResult.Unknown unknown) {
-            throw PitonException.unavailable(unknown.reason());
-          }
-          return attempt;
-        });
+        Retries.sendRequest(
+            () -> {
+              LandResult attempt = repository.land(caller, request);
+              if (attempt instanceof LandResult.Unknown unknown) {
+                throw PitonException.unavailable(unknown.reason());
+              }
+              return attempt;
+            },
+            SEALING_TIMEOUT);
     if (!(result instanceof LandResult.Landed landed)) {
       return false;
     }

@@ -1,5 +1,6 @@
 package dev.piton.git;
 
+import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -19,6 +20,11 @@ final class Retries {
   private Retries() {}
 
   static <T> T sendRequest(Request<T> request) throws IOException {
+    return sendRequest(request, TIMEOUT);
+  }
+
+  /** {@code overloadTimeout} applies while the response is OVERLOADED. */
+  static <T> T sendRequest(Request<T> request, Duration overloadTimeout) throws IOException {
     long startNanos = System.nanoTime();
     for (long delayMillis = INITIAL_DELAY_MILLIS;
         ;
@@ -26,7 +32,8 @@ final class Retries {
       try {
         return request.send();
       } catch (PitonException e) {
-        if (!e.getCode().isTransient() || System.nanoTime() - startNanos > TIMEOUT.toNanos()) {
+        Duration timeout = e.getCode() == ErrorCode.OVERLOADED ? overloadTimeout : TIMEOUT;
+        if (!e.getCode().isTransient() || System.nanoTime() - startNanos > timeout.toNanos()) {
           throw e;
         }
       }

@@ -6,13 +6,13 @@ import dev.piton.store.archive.FileConfirmation;
 import dev.piton.store.storage.PackCatalog;
 import dev.piton.store.storage.RangeEvictor;
 import dev.piton.store.storage.RangePlanner;
+import dev.piton.store.storage.SealedFile;
 import dev.piton.store.storage.SealedRange;
 import dev.piton.store.storage.Storage;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.OffsetDateTime;
 import java.util.List;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,25 +38,48 @@ final class Eviction {
     this.evictor = new RangeEvictor(storage, stepListener);
   }
 
-  /** Evicts the old ranges that will not be written again, and returns whether there were any. */
-  boolean evictOldRanges(OffsetDateTime now) throws IOException {
-    return evictRanges(bounds ->
-        bounds.weight() >= RangePlanner.DEFAULT_MAX_WEIGHT
-            && storage
-                .getObjects()
-                .readChangeset(storage.getMain().readChangesetId(bounds.throughSequence()))
-                .description()
-                .time()
-                .isBefore(now.minus(MIN_AGE)));
+  /**
+   * Evicts the old ranges that will not be written again, and returns whether there were any.
+   *
+   * @param minBytes it also evicts younger ranges, oldest first, until their files have this size
+   */
+  boolean evictDueRanges(OffsetDateTime now, long minBytes) throws IOException {
+    PackCatalog catalog = storage.getSealed().getCatalog();
+    long throughSequence = 0;
+    long sizeBytes = 0;
+    for (SealedRange range :
+        confirmation == null ? List.<SealedRange>of() : RangeEvictor.listEvictableRanges(catalog)) {
+      SealedRange.Bounds bounds = range.bounds();
+      boolean isFinal =
+          bounds.weight() >= RangePlanner.DEFAULT_MAX_WEIGHT
+              || !range.equals(catalog.getRanges().getLast());
+      if (!isFinal
+          || (sizeBytes >= minBytes
+              && !readTime(bounds.throughSequence()).isBefore(now.minus(MIN_AGE)))) {
+        break;
+      }
+      throughSequence = bounds.throughSequence();
+      sizeBytes += range.streamFiles().mapToLong(SealedFile::sizeBytes).sum();
+    }
+    return evictRanges(throughSequence);
   }
 
-  boolean evictRanges(Predicate<SealedRange.Bounds> isDue) throws IOException {
+  private OffsetDateTime readTime(long sequence) {
+    return storage
+        .getObjects()
+        .readChangeset(storage.getMain().readChangesetId(sequence))
+        .description()
+        .time();
+  }
+
+  /** Evicts the ranges that have any sequence through {@code sequence}. */
+  boolean evictRanges(long sequence) throws IOException {
     PackCatalog catalog = storage.getSealed().getCatalog();
     List<SealedRange> ranges =
         confirmation == null
             ? List.of()
             : RangeEvictor.listEvictableRanges(catalog).stream()
-                .filter(range -> isDue.test(range.bounds()))
+                .filter(range -> range.bounds().afterSequence() < sequence)
                 .toList();
     if (ranges.isEmpty()) {
       return false;

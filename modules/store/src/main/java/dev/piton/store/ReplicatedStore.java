@@ -361,6 +361,9 @@ final class ReplicatedStore implements Store {
   public LandResult land(Caller caller, LandRequest request) {
     caller.checkCanLand();
     checkNotDiverged();
+    if (request instanceof LandRequest.OfImport) {
+      packs.getImportThrottle().awaitSpace();
+    }
     return lander.land(caller, request);
   }
 

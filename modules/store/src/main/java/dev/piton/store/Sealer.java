@@ -35,6 +35,7 @@ final class Sealer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Sealer.class);
 
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration LOW_SPACE_POLL_INTERVAL = Duration.ofMillis(200);
   private static final Duration RETRY_INTERVAL = Duration.ofMinutes(5);
 
   /** Jobs and drafts still read the roots of the last hour. */
@@ -54,10 +55,7 @@ final class Sealer implements AutoCloseable {
   /** A snapshot drops the log before the previous one, which followers and the bucket may lack. */
   private static final Duration SNAPSHOT_INTERVAL = Duration.ofSeconds(3);
 
-  /** Beyond the reserve, for the writes between two checks of the free space. */
-  private static final long SPACE_MARGIN_BYTES = 256L << 20;
-
-  private static final int STEPS_PER_SPACE_CHECK = 128;
+  private static final int STEPS_PER_SPACE_CHECK = 16;
   private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
 
   private record Request(long sequence, Runnable commitEntry, CompletableFuture<Void> result) {}
@@ -67,12 +65,18 @@ final class Sealer implements AutoCloseable {
   private final ReplicatedLog log;
   private final LogClient logClient;
   private final LongSupplier derivedSequence;
+  private final Runnable commitEntry;
+  private final SealingSpace space;
   private final RangePlanner planner;
   private final Eviction eviction;
   private final BlockingQueue<Request> requests = new LinkedBlockingQueue<>();
   private final Thread thread =
       Thread.ofPlatform().name("piton-sealer").daemon().unstarted(this::runLoop);
   private volatile boolean isClosed;
+
+  /** The last routine pass has done all that was due through this sequence. */
+  private volatile long settledSequence;
+
   private long stepCount;
 
   /** Whether loose copies may have been deleted since the last compaction of their keys. */
@@ -81,10 +85,14 @@ final class Sealer implements AutoCloseable {
   /** A snapshot through this log index links files that the database has dropped; or -1. */
   private long staleSnapshotIndex = -1;
 
+  /** A rewrite that lacked space may succeed later. */
+  private Deadline nextGarbageCheck = Deadline.after(Duration.ZERO);
+
   private Deadline nextSnapshotRequest = Deadline.after(Duration.ZERO);
 
   /**
    * @param confirmation null unless the store may evict
+   * @param commitEntry commits an empty entry, on the leader
    * @param derivedSequence the sequence through which every derivation has read the objects
    */
   Sealer(
@@ -93,13 +101,17 @@ final class Sealer implements AutoCloseable {
       ReplicatedLog log,
       LogClient logClient,
       @Nullable FileConfirmation confirmation,
-      LongSupplier derivedSequence) {
+      LongSupplier derivedSequence,
+      Runnable commitEntry) {
+    this.commitEntry = commitEntry;
     this.storage = storage;
     this.options = options;
     this.log = log;
     this.logClient = logClient;
     this.derivedSequence = derivedSequence;
-    this.planner = new RangePlanner(storage, RangePlanner.DEFAULT_MAX_WEIGHT);
+    this.space = new SealingSpace(storage, options);
+    this.planner =
+        new RangePlanner(storage, RangePlanner.DEFAULT_MAX_WEIGHT, space.getMaxRangeBytes());
     this.eviction = new Eviction(storage, confirmation, this::checkNotClosed);
     thread.start();
   }
@@ -119,34 +131,49 @@ final class Sealer implements AutoCloseable {
   }
 
   private void runLoop() {
-    Duration delay = POLL_INTERVAL;
+    Deadline nextPass = Deadline.after(POLL_INTERVAL);
+    Deadline nextLowSpacePass = Deadline.after(Duration.ZERO);
     while (!isClosed) {
       Request request = null;
       try {
-        request = requests.poll(delay.toMillis(), TimeUnit.MILLISECONDS);
-        delay = POLL_INTERVAL;
+        request = requests.poll(LOW_SPACE_POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
         if (request != null) {
           compactHistory(request);
           request.result().complete(null);
-        } else if (logClient.getClusterVersion() >= ClusterVersion.V7) {
+        } else if (logClient.getClusterVersion() >= ClusterVersion.V7
+            && (nextPass.isExpired() || (nextLowSpacePass.isExpired() && space.isLow()))) {
           sealDueRanges(); // A store of 0.6.0 could not load a snapshot with packs.
+          nextPass = Deadline.after(POLL_INTERVAL);
         }
       } catch (InterruptedException | IOException | RuntimeException e) {
         if (request != null) {
           request.result().completeExceptionally(isClosed ? createStopError() : e);
         } else if (!isClosed) {
           LOGGER.warn("sealing is postponed: {}", e.toString());
-          delay = RETRY_INTERVAL;
+          nextPass = Deadline.after(RETRY_INTERVAL);
+          nextLowSpacePass = Deadline.after(POLL_INTERVAL);
         }
       }
     }
     requests.forEach(request -> request.result().completeExceptionally(createStopError()));
   }
 
+  /** Returns the last sequence after which this store has space for an import's next batch. */
+  long readImportLimit() {
+    return logClient.getClusterVersion() >= ClusterVersion.V7 && space.isLow()
+        ? settledSequence
+        : Long.MAX_VALUE;
+  }
+
   private void sealDueRanges() throws IOException {
-    if (measureSpareBytes() < 0) { // Sealing needs space, and eviction returns some.
-      evictOldRanges();
-      requestFreshSnapshot();
+    boolean isSpaceLow = space.isLow();
+    if (isSpaceLow) { // Sealing needs space.
+      if (logClient.isLeader() && log.getStatus().appliedIndex() <= staleSnapshotIndex) {
+        commitEntry.run(); // A full disk refuses writes, and a snapshot needs a new index.
+      }
+      hasGarbage |=
+          space.measureSpareBytes() < space.getMaxRangeBytes() && nextGarbageCheck.isExpired();
+      freeSpace();
     }
     long recentSequence = logClient.getTip().sequence() - MAX_RECENT_CHANGESET_COUNT;
     OffsetDateTime recentTime = logClient.readTime().minus(MIN_AGE);
@@ -156,35 +183,61 @@ final class Sealer implements AutoCloseable {
         -1,
         () ->
             requests.isEmpty()
-                ? planner.findDueRange(
-                    maxSequence,
-                    changeset ->
-                        changeset.getLandedSequence() <= recentSequence
-                            || changeset.description().time().isBefore(recentTime))
+                ? isSpaceLow
+                    ? planner.findFullRange(maxSequence)
+                    : planner.findDueRange(
+                        maxSequence,
+                        changeset ->
+                            changeset.getLandedSequence() <= recentSequence
+                                || changeset.description().time().isBefore(recentTime))
                 : Optional.empty());
-    if (hasGarbage && storage.getSealed().getCatalog().getSealedSequence() > 0) {
-      reclaimSpace(ROUTINE_GARBAGE_RATIO);
-    }
-    requestFreshSnapshot();
+    freeSpace();
     eviction.keepTipsLocal();
-    evictOldRanges();
+    if (!isSpaceLow || (!hasGarbage && isSnapshotFresh())) {
+      settledSequence = maxSequence;
+    }
   }
 
-  private void evictOldRanges() throws IOException {
-    if (eviction.evictOldRanges(logClient.readTime())) {
+  /** Eviction comes first, since a rewrite of RocksDB's files needs space. */
+  private void freeSpace() throws IOException {
+    try {
+      evictDueRanges();
+    } finally {
+      // On a low disk, the files that the last rewrite replaced must be gone first.
+      if (!isClosed
+          && hasGarbage
+          && storage.getSealed().getCatalog().getSealedSequence() > 0
+          && (isSnapshotFresh() || !space.isLow())) {
+        reclaimSpace(ROUTINE_GARBAGE_RATIO);
+      }
+      requestFreshSnapshot();
+    }
+  }
+
+  private void evictDueRanges() throws IOException {
+    if (eviction.evictDueRanges(
+        logClient.readTime(), space.isLow() && isSnapshotFresh() ? space.getMaxRangeBytes() : 0)) {
       staleSnapshotIndex = log.getStatus().appliedIndex();
     }
   }
 
+  private boolean isSnapshotFresh() {
+    return log.getStatus().snapshotIndex() > staleSnapshotIndex;
+  }
+
   private void compactHistory(Request request) throws IOException {
     awaitDerivations(request.sequence());
-    sealRanges(
-        Math.clamp(CORE_COUNT / 4, 1, 8),
-        request.sequence(),
-        () -> planner.findRangeThrough(request.sequence()));
-    eviction.evictRanges(bounds -> bounds.afterSequence() < request.sequence());
+    if (planner.isGrowthNegligible(request.sequence())) {
+      sealRanges(1, -1, Optional::empty); // Finishes an interrupted range.
+    } else {
+      sealRanges(
+          Math.clamp(CORE_COUNT / 4, 1, 8),
+          request.sequence(),
+          () -> planner.findRangeThrough(request.sequence()));
+    }
+    eviction.evictRanges(request.sequence());
     eviction.keepTipsLocal();
-    storage.getGit().reclaimSpace(measureSpareBytes());
+    storage.getGit().reclaimSpace(space.measureSpareBytes());
     boolean hasShrunk;
     do { // With little free space, one pass rewrites only the oldest files.
       hasShrunk = reclaimSpace(COMPACTION_GARBAGE_RATIO);
@@ -225,14 +278,13 @@ final class Sealer implements AutoCloseable {
       RangeSealer sealer = new RangeSealer(storage, executor, this::checkStep);
       sealer.finishRanges();
       for (Optional<SealedRange.Bounds> next = plan.get(); next.isPresent(); next = plan.get()) {
-        // A migration could otherwise need space for all its packs before it frees any.
-        if (hasGarbage && measureSpareBytes() < storage.measureLooseBytes()) {
-          reclaimSpace(ROUTINE_GARBAGE_RATIO);
-          requestFreshSnapshot();
-        }
         hasGarbage = true;
         sealer.sealRange(next.get(), next.get().throughSequence() == compactedSequence);
         LOGGER.info("sealed the history through sequence={}", next.get().throughSequence());
+        if (next.get().throughSequence()
+            != compactedSequence) { // A backlog must not keep all its ranges twice.
+          freeSpace();
+        }
       }
       if (compactedSequence >= 0) {
         sealer.sealRemainingDrafts();
@@ -242,7 +294,8 @@ final class Sealer implements AutoCloseable {
 
   /** Returns whether the database has shrunk. */
   private boolean reclaimSpace(double maxGarbageRatio) {
-    hasGarbage = storage.reclaimSpace(maxGarbageRatio, measureSpareBytes());
+    hasGarbage = storage.reclaimSpace(maxGarbageRatio, space.measureSpareBytes());
+    nextGarbageCheck = Deadline.after(POLL_INTERVAL);
     if (hasGarbage) {
       staleSnapshotIndex = log.getStatus().appliedIndex();
     }
@@ -261,12 +314,6 @@ final class Sealer implements AutoCloseable {
     return status.snapshotIndex() > staleSnapshotIndex;
   }
 
-  private long measureSpareBytes() {
-    return options.dataDirectory().toFile().getUsableSpace()
-        - options.diskReserveBytes()
-        - SPACE_MARGIN_BYTES;
-  }
-
   private void checkNotClosed() {
     if (isClosed) {
       throw createStopError();
@@ -275,7 +322,7 @@ final class Sealer implements AutoCloseable {
 
   private void checkStep() {
     checkNotClosed();
-    if (stepCount++ % STEPS_PER_SPACE_CHECK == 0 && measureSpareBytes() < 0) {
+    if (stepCount++ % STEPS_PER_SPACE_CHECK == 0 && space.measureSpareBytes() < 0) {
       throw PitonException.overloaded(
           "sealing needs free space beyond disk_reserve_bytes=" + options.diskReserveBytes());
     }

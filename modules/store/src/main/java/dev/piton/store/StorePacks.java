@@ -29,6 +29,7 @@ public final class StorePacks {
   private final LogClient logClient;
   private final Sealer sealer;
   private final PackScrubber scrubber;
+  private final ImportThrottle importThrottle;
 
   StorePacks(
       Store store,
@@ -54,7 +55,17 @@ public final class StorePacks {
             store.getLog(),
             logClient,
             bucket != null && bucket.evicts() ? confirmation : null,
-            derivedSequence);
+            derivedSequence,
+            store::commitEmptyEntry);
+    importThrottle =
+        new ImportThrottle(
+            options.nodeId(),
+            store.getLog(),
+            logClient,
+            peers,
+            sealer::readImportLimit,
+            store::commitEmptyEntry);
+    importThrottle.addHandlers(store.getServices());
     scrubber = new PackScrubber(sealed, store.getLog(), options);
     store
         .getServices()
@@ -85,6 +96,10 @@ public final class StorePacks {
         catalog.listFiles().stream().mapToLong(SealedFile::sizeBytes).sum(),
         catalog.listEvictedFiles().stream().mapToLong(SealedFile::sizeBytes).sum(),
         scrubber.getDamagedFileCount());
+  }
+
+  ImportThrottle getImportThrottle() {
+    return importThrottle;
   }
 
   PackScrubber getScrubber() {

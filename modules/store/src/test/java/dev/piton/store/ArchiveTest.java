@@ -1,6 +1,7 @@
 package dev.piton.store;
 
 import static dev.piton.testing.Conditions.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +13,7 @@ import dev.piton.api.Tip;
 import dev.piton.model.BlobId;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Digest;
+import dev.piton.model.RepositoryPath;
 import dev.piton.store.archive.ArchivedPolicies;
 import dev.piton.store.archive.Archiver;
 import dev.piton.store.archive.BucketOptions;
@@ -30,6 +32,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -314,6 +317,31 @@ class ArchiveTest {
       assertThat(redactions.getBlobIds()).containsExactly(blob);
       assertThat(redactions.mayAffect(2L)).as("the restored main reuses that sequence").isTrue();
     }
+  }
+
+  @Test
+  void landReadsAnEvictedBlobBeforeItsAdmission() throws IOException {
+    cluster.close();
+    bucket = new FaultyBucket(directory.resolve("evicted"));
+    cluster =
+        new FakeCluster(
+            directory.resolve("other"), 1, 0, new BucketOptions(() -> bucket, "epoch", true, null));
+    cluster.reportVoters();
+    Store store = cluster.getLeader();
+    Lands.landOnTip(store, FileEdit.writeText("a", "old"));
+    Lands.landOnTip(store, FileEdit.writeText("a", "new"));
+    var _ = store.getPacks().startCompaction(Lands.ADMIN, 2);
+    waitUntil(() -> store.getPacks().getStatus().evictedBytes() > 0);
+    List<Long> queueDepths = new CopyOnWriteArrayList<>();
+    bucket.rangeReadListener = () -> queueDepths.add((long) store.getStatus().queueDepth());
+    BlobId blob = new BlobId(Digest.compute("old".getBytes(UTF_8)));
+
+    Lands.landOnTip(
+        store, new FileEdit.Write(RepositoryPath.of("a"), new FileEdit.Uploaded(blob), null, null));
+
+    assertThat(queueDepths).containsOnly(0L);
+    bucket.isDown = true;
+    assertThat(store.readObjects(List.of(blob))).hasSize(1);
   }
 
   /** An only store cannot detect that its whole disk is an old one. */

@@ -19,6 +19,7 @@ final class FaultyBucket implements Bucket {
   private final Random random = new Random(1);
   volatile boolean isDown;
   volatile int failurePercent;
+  volatile Runnable rangeReadListener = () -> {};
 
   FaultyBucket(Path root) throws IOException {
     directory = new DirectoryBucket(Files.createDirectories(root));
@@ -62,6 +63,7 @@ final class FaultyBucket implements Bucket {
 
   @Override
   public byte[] readRange(String key, long offset, int length) throws IOException {
+    rangeReadListener.run();
     return getTarget().readRange(key, offset, length);
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.piton.api.FileEdit;
 import dev.piton.bucket.Bucket;
 import dev.piton.consensus.CorruptLogException;
 import dev.piton.io.FileOperations;
@@ -31,6 +32,7 @@ import dev.piton.store.storage.RangeEvictor;
 import dev.piton.store.storage.RangePlanner;
 import dev.piton.store.storage.RangeSealer;
 import dev.piton.store.storage.RecordingListener;
+import dev.piton.store.storage.RoutineVerifier;
 import dev.piton.store.storage.SealedFile;
 import dev.piton.store.storage.SealedObjects;
 import dev.piton.store.storage.SealedRange;
@@ -41,6 +43,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -376,6 +379,70 @@ class SealingTest extends ClusterTestBase {
       }
     }
     assertThat(fatalErrors).isEmpty();
+  }
+
+  @Test
+  void growthOfTheLastRangeIsNegligibleBelowASixtyFourth() throws IOException {
+    landHistory(13, 100);
+    try (Storage storage = openReplica("replica")) {
+      long sequence = storage.getMain().readTip().sequence();
+      RangeSealer sealer = new RangeSealer(storage, Runnable::run, () -> {});
+      long weight =
+          new RangePlanner(storage, Long.MAX_VALUE)
+              .findRangeThrough(sequence)
+              .orElseThrow()
+              .weight();
+      RangePlanner planner = new RangePlanner(storage, 2 * weight);
+      sealer.sealRange(planner.findRangeThrough(sequence).orElseThrow(), true);
+      long nextSequence = sequence;
+      for (; planner.isGrowthNegligible(nextSequence); nextSequence++) {
+        Lands.landOnTip(store, FileEdit.writeText("new", "" + nextSequence));
+        applyLog(storage, Long.MAX_VALUE);
+      }
+
+      assertThat(nextSequence - sequence)
+          .as("lands of weight 10")
+          .isPositive()
+          .isEqualTo(Math.ceilDiv(weight / 64, 10));
+    }
+  }
+
+  private StorageVerifier.Summary verifyRoutinely(RoutineVerifier verifier, Storage storage)
+      throws IOException {
+    Path work = Files.createTempDirectory(directory, "verify");
+    storage.saveSnapshot(StorageVerifier.getCheckpointDirectory(work));
+    return verifier.verifyCheckpoint(
+        work, true, StorageVerifier.Scope.ROUTINE, new RecordingListener());
+  }
+
+  @Test
+  void routineVerificationChecksWhatIsNewAndFilesThatChanged() throws IOException {
+    landHistory(14, 60);
+    try (Storage storage = openReplica("replica")) {
+      RoutineVerifier verifier = new RoutineVerifier();
+      StorageVerifier.Summary first = verifyRoutinely(verifier, storage);
+      assertThat(first.afterSequence()).isNull();
+      Lands.landOnTip(store, FileEdit.writeText("new", "content"));
+      applyLog(storage, Long.MAX_VALUE);
+
+      StorageVerifier.Summary second = verifyRoutinely(verifier, storage);
+      assertThat(second.afterSequence()).isEqualTo(first.sequence());
+      assertThat(second.objectCount()).isBetween(1L, 3L);
+      assertThat(second.stateDigest())
+          .isEqualTo(verifyRoutinely(new RoutineVerifier(), storage).stateDigest());
+
+      Path blobFile =
+          FileOperations.listDirectory(storage.getSealed().getDirectory()).stream()
+              .filter(file -> file.toString().endsWith(".blob"))
+              .sorted()
+              .findFirst()
+              .orElseThrow();
+      byte[] bytes = Files.readAllBytes(blobFile);
+      bytes[bytes.length / 2] ^= 1;
+      Files.write(blobFile, bytes);
+      Files.setLastModifiedTime(blobFile, FileTime.fromMillis(0));
+      assertThat(verifyRoutinely(verifier, storage).problemCount()).isPositive();
+    }
   }
 
   @Test

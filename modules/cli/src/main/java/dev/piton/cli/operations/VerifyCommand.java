@@ -39,7 +39,7 @@ public final class VerifyCommand implements Subcommand {
 
   @Option(
       names = "--full",
-      description = "Also read all sealed history, which stores otherwise scrub by themselves.")
+      description = "Also read sealed history, and what a check of the last week has covered.")
   private boolean isFull;
 
   @Mixin private JsonOption json;
@@ -132,13 +132,16 @@ public final class VerifyCommand implements Subcommand {
       output.printLine(TerminalText.escapeLine(report.store() + ": " + problem));
     }
     output.printLine(
-        "%s: %d problems; checked sequences through %d, %d drafts and %d objects"
+        "%s: %d problems; checked sequences through %d, %d drafts and %d objects%s"
             .formatted(
                 TerminalText.escapeLine(report.store()),
                 summary.problemCount(),
                 summary.sequence(),
                 summary.draftCount(),
-                summary.objectCount()));
+                summary.objectCount(),
+                summary.afterSequence() == null
+                    ? ""
+                    : " since the last check, at sequence " + summary.afterSequence()));
     output.flush();
   }
 }

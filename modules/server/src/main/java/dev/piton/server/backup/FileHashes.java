@@ -1,11 +1,9 @@
 package dev.piton.server.backup;
 
 import dev.piton.io.BlockingCalls;
+import dev.piton.store.storage.FileIdentity;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.attribute.FileTime;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,10 +13,7 @@ import java.util.function.Predicate;
  * The SHA-256 values of the last checkpoint, whose files the next mostly links. Not thread-safe.
  */
 final class FileHashes {
-  /** A file system reuses the inode of a deleted file. */
-  private record Identity(String name, Object fileKey, long sizeBytes, FileTime modificationTime) {}
-
-  private Map<Identity, String> hashes = Map.of();
+  private Map<FileIdentity, String> hashes = Map.of();
 
   /** Describes a file of the current checkpoint. */
   @FunctionalInterface
@@ -29,15 +24,9 @@ final class FileHashes {
   /** Reads only those of {@code paths} that are new, or whose SHA-256 {@code isKnown} rejects. */
   void visitFiles(List<Path> paths, Predicate<String> isKnown, FileVisitor visitor)
       throws IOException {
-    Map<Identity, String> newHashes = new HashMap<>();
+    Map<FileIdentity, String> newHashes = new HashMap<>();
     for (Path path : paths) {
-      BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
-      Identity identity =
-          new Identity(
-              path.getFileName().toString(),
-              attributes.fileKey(),
-              attributes.size(),
-              attributes.lastModifiedTime());
+      FileIdentity identity = FileIdentity.readIdentity(path);
       String sha256 = hashes.get(identity);
       if (sha256 == null || !isKnown.test(sha256)) {
         sha256 = BlockingCalls.runCall(() -> BackupFile.hashFile(path));

@@ -7,6 +7,7 @@ import dev.piton.server.admission.RequestClass;
 import dev.piton.server.http.Exchange;
 import dev.piton.server.http.Route;
 import dev.piton.store.Store;
+import dev.piton.store.storage.RoutineVerifier;
 import dev.piton.store.storage.StorageVerifier;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -31,6 +32,9 @@ public final class VerificationEndpoint {
   private final Function<String, PitonClient> peers;
   private final Path workDirectory;
   private final Semaphore permit = new Semaphore(1);
+
+  /** Guarded by {@link #permit}. */
+  private final RoutineVerifier verifier = new RoutineVerifier();
 
   private VerificationEndpoint(
       Store store, String storeName, Function<String, PitonClient> peers, Path workDirectory) {
@@ -120,7 +124,7 @@ public final class VerificationEndpoint {
         boolean hasWholeEntries = awaitReplay();
         store.saveCheckpoint(
             StorageVerifier.getCheckpointDirectory(Files.createDirectories(workDirectory)));
-        return StorageVerifier.verifyCheckpoint(workDirectory, hasWholeEntries, scope, this);
+        return verifier.verifyCheckpoint(workDirectory, hasWholeEntries, scope, this);
       } finally {
         try {
           FileOperations.deleteRecursively(workDirectory);

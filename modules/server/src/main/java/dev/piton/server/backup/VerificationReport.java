@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * One line of the response of {@code POST /v1/verify}.
  *
  * @param problems the first problems, in the last line only
- * @param summary present in the last line only
+ * @param summary null except in the last line
  */
 public record VerificationReport(
     String store,

@@ -23,11 +23,17 @@ public final class RangePlanner {
 
   private static final int MIN_WEIGHT_DIVISOR = 16;
 
-  /** A range then has at most about 16 GiB of content. */
-  private static final int BYTES_PER_WEIGHT = 16 << 10;
+  public static final long DEFAULT_MAX_BYTES = 16L << 30;
+
+  /** What a changed file adds to the trees, before they are sealed. */
+  private static final int TREE_BYTES_PER_FILE = 2 << 10;
+
+  /** A compaction writes the last range again only if that grows it by this part of its weight. */
+  private static final int MIN_GROWTH_DIVISOR = 64;
 
   private final Storage storage;
   private final long maxWeight;
+  private final long bytesPerWeight;
 
   /** The last range at the previous call, and the changesets that were weighed since. */
   private @Nullable SealedRange last;
@@ -35,13 +41,29 @@ public final class RangePlanner {
   private SealedRange.Bounds scanned = new SealedRange.Bounds(0, 0, 0);
 
   public RangePlanner(Storage storage, long maxWeight) {
+    this(storage, maxWeight, DEFAULT_MAX_BYTES);
+  }
+
+  /** A range of {@link #DEFAULT_MAX_WEIGHT} has at most about {@code maxBytes} of content. */
+  public RangePlanner(Storage storage, long maxWeight, long maxBytes) {
+    this.bytesPerWeight = maxBytes / DEFAULT_MAX_WEIGHT;
     this.storage = storage;
     this.maxWeight = maxWeight;
+  }
+
+  /** As {@link #findDueRange}, but never a range that would be written again. */
+  public Optional<SealedRange.Bounds> findFullRange(long maxSequence) {
+    return findDueRange(maxSequence, _ -> true, maxWeight);
   }
 
   /** Returns the next range that is due among the changesets that pass {@code isSealable}. */
   public Optional<SealedRange.Bounds> findDueRange(
       long maxSequence, Predicate<Changeset> isSealable) {
+    return findDueRange(maxSequence, isSealable, maxWeight / MIN_WEIGHT_DIVISOR);
+  }
+
+  private Optional<SealedRange.Bounds> findDueRange(
+      long maxSequence, Predicate<Changeset> isSealable, long minWeight) {
     resetIfChanged();
     SealedRange.Bounds due = null;
     while (scanned.weight() < maxWeight && scanned.throughSequence() < maxSequence) {
@@ -52,7 +74,7 @@ public final class RangePlanner {
       long previousWeight = scanned.weight();
       scanned = addChangeset(scanned, next);
       if (scanned.weight() >= maxWeight
-          || (scanned.weight() >= maxWeight / MIN_WEIGHT_DIVISOR
+          || (scanned.weight() >= minWeight
               && Long.highestOneBit(scanned.weight()) > Long.highestOneBit(previousWeight))) {
         due = scanned;
       }
@@ -74,6 +96,35 @@ public final class RangePlanner {
       bounds = addChangeset(bounds, readNext(bounds));
     }
     return Optional.of(bounds);
+  }
+
+  /**
+   * Returns whether sealing through {@code sequence} would only write a heavy range again, for few
+   * new changesets on main or off it.
+   */
+  public boolean isGrowthNegligible(long sequence) {
+    resetIfChanged();
+    SealedRange.Bounds start = getStart();
+    if (last == null || start.weight() < maxWeight / MIN_WEIGHT_DIVISOR) {
+      return false;
+    }
+    long maxAddedWeight = start.weight() / MIN_GROWTH_DIVISOR;
+    SealedRange.Bounds bounds = new SealedRange.Bounds(0, start.throughSequence(), 0);
+    while (bounds.weight() < maxAddedWeight && bounds.throughSequence() < sequence) {
+      bounds = addChangeset(bounds, readNext(bounds));
+    }
+    long addedWeight = bounds.weight();
+    Iterator<RootWalk.OffMainChangeset> offMain =
+        RootWalk.streamOffMain(
+                storage.getDatabase(),
+                storage.getObjects(),
+                new SealedRange.Entries(
+                    last.entries().throughIndex(), storage.getMain().readAppliedIndex()))
+            .iterator();
+    while (addedWeight < maxAddedWeight && offMain.hasNext()) {
+      addedWeight += computeWeight(offMain.next().changeset());
+    }
+    return addedWeight < maxAddedWeight;
   }
 
   private void resetIfChanged() {
@@ -101,10 +152,17 @@ public final class RangePlanner {
         .readChangeset(storage.getMain().readChangesetId(bounds.throughSequence() + 1));
   }
 
+  private SealedRange.Bounds addChangeset(SealedRange.Bounds bounds, Changeset changeset) {
+    return new SealedRange.Bounds(
+        bounds.afterSequence(),
+        bounds.throughSequence() + 1,
+        bounds.weight() + computeWeight(changeset));
+  }
+
   /**
    * A changeset replaces the trees above its files, and a blob and about one more tree for each.
    */
-  private SealedRange.Bounds addChangeset(SealedRange.Bounds bounds, Changeset changeset) {
+  private long computeWeight(Changeset changeset) {
     long weight = 8;
     for (Iterator<FileChange> files =
             changeset.files().iterateFiles(storage.getObjects()::readObject);
@@ -112,10 +170,9 @@ public final class RangePlanner {
       weight +=
           2
               + (files.next().value() instanceof TreeValue.File file
-                  ? file.blob().sizeBytes() / BYTES_PER_WEIGHT
+                  ? (TREE_BYTES_PER_FILE + file.blob().sizeBytes()) / bytesPerWeight
                   : 0);
     }
-    return new SealedRange.Bounds(
-        bounds.afterSequence(), bounds.throughSequence() + 1, bounds.weight() + weight);
+    return weight;
   }
 }

@@ -1,6 +1,7 @@
 package dev.piton.store.storage;
 
 import dev.piton.model.Changeset;
+import dev.piton.model.ChangesetId;
 import dev.piton.model.Decoder;
 import dev.piton.model.ObjectId;
 import dev.piton.model.TreeId;
@@ -23,7 +24,7 @@ record RootWalk(Storage storage, Runnable stepListener) {
   }
 
   /** A changeset off main, and the log entry that stored it. */
-  record OffMainChangeset(long index, Changeset changeset) {}
+  record OffMainChangeset(long index, ChangesetId id, Changeset changeset) {}
 
   Stream<OffMainChangeset> streamOffMain(SealedRange.Entries entries) {
     return streamOffMain(storage.getDatabase(), storage.getObjects(), entries);
@@ -37,10 +38,11 @@ record RootWalk(Storage storage, Runnable stepListener) {
             Keys.encodeDraft(entries.afterIndex() + 1),
             Keys.encodeDraft(entries.throughIndex() + 1));
     return RecordStreams.streamRecords(database, Column.MAIN, range)
-        .map(record ->
-            new OffMainChangeset(
-                Keys.decodeNumber(record.key()),
-                objects.readChangeset(new Decoder(record.value()).readChangesetId())));
+        .map(record -> {
+          ChangesetId id = new Decoder(record.value()).readChangesetId();
+          return new OffMainChangeset(
+              Keys.decodeNumber(record.key()), id, objects.readChangeset(id));
+        });
   }
 
   /** Lists the objects of {@code target} that {@code base} lacks at the same path. */

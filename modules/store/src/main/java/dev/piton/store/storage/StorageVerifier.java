@@ -69,8 +69,11 @@ public final class StorageVerifier {
   }
 
   /**
-   * What was checked. {@code sequence} is that of the checkpoint's tip. The last two fields are
-   * null if there are problems.
+   * What was checked. {@code sequence} is that of the checkpoint's tip. The index and the digest
+   * are null if there are problems.
+   *
+   * @param afterSequence null unless an earlier verification has covered main through it, so that
+   *     the counts are of what is new
    */
   public record Summary(
       long sequence,
@@ -78,7 +81,8 @@ public final class StorageVerifier {
       long objectCount,
       long problemCount,
       @Nullable Long appliedIndex,
-      @Nullable String stateDigest) {}
+      @Nullable String stateDigest,
+      @Nullable Long afterSequence) {}
 
   /** What a verification reads. Without packs, both are the same. */
   public enum Scope {
@@ -151,7 +155,7 @@ public final class StorageVerifier {
       return new StorageVerifier(actual, expected, hasWholeEntries, scope, listener).verifyAll();
     } catch (CorruptLogException e) {
       listener.onProblem(String.valueOf(e.getMessage()));
-      return new Summary(0, 0, 0, 1, null, null);
+      return new Summary(0, 0, 0, 1, null, null, null);
     }
   }
 
@@ -169,7 +173,8 @@ public final class StorageVerifier {
         objectCount.sum(),
         findings.getProblemCount(),
         isIntact ? actual.getMain().readAppliedIndex() : null,
-        isIntact ? StateDigests.computeDigest(actual) : null);
+        isIntact ? StateDigests.computeDigest(actual) : null,
+        null);
   }
 
   /** A routine verification starts its replay from the last sealed root, which must be complete. */
