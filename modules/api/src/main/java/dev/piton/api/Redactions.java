@@ -171,13 +171,13 @@ public final class Redactions {
     }
 
     @Override
-    public void acceptFrames(byte[] frames) {
-      for (int offset = 0; offset < frames.length; offset = ObjectFrames.findEnd(frames, offset)) {
+    public void acceptFrames(byte[] frames, int length) {
+      for (int offset = 0; offset < length; offset = ObjectFrames.findEnd(frames, offset)) {
         if (filter.get(getFilterIndex(frames, offset))) {
           checkObject(ObjectId.fromKey(frames, offset));
         }
       }
-      ObjectFrames.sendFrames(frames, sink);
+      ObjectFrames.sendFrames(frames, length, sink);
     }
   }
 

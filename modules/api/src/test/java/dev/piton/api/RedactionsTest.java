@@ -37,18 +37,19 @@ class RedactionsTest {
                 }
 
                 @Override
-                public void acceptFrames(byte[] frames) {
-                  ObjectFrames.sendFrames(frames, object -> received.add(object.id()));
+                public void acceptFrames(byte[] frames, int length) {
+                  ObjectFrames.sendFrames(frames, length, object -> received.add(object.id()));
                 }
               });
 
-      assertThatThrownBy(() -> ObjectFrames.sendFrames(encodeFrames(objects), sink))
+      byte[] allFrames = encodeFrames(objects);
+      assertThatThrownBy(() -> ObjectFrames.sendFrames(allFrames, allFrames.length, sink))
           .hasMessageContaining(secret.id() + " is redacted");
       assertThat(received).isEmpty();
-      ObjectFrames.sendFrames(
+      byte[] otherFrames =
           encodeFrames(
-              objects.stream().filter(object -> !object.id().equals(secret.id())).toList()),
-          sink);
+              objects.stream().filter(object -> !object.id().equals(secret.id())).toList());
+      ObjectFrames.sendFrames(otherFrames, otherFrames.length, sink);
       assertThat(received).hasSize(objects.size() - 1);
     }
   }

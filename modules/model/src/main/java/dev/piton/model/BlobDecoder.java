@@ -37,10 +37,8 @@ public final class BlobDecoder {
           }
 
           @Override
-          public void acceptFrames(byte[] frames) {
-            for (int offset = 0;
-                offset < frames.length;
-                offset = ObjectFrames.findEnd(frames, offset)) {
+          public void acceptFrames(byte[] frames, int length) {
+            for (int offset = 0; offset < length; offset = ObjectFrames.findEnd(frames, offset)) {
               checkNext(ObjectId.fromKey(frames, offset));
               decodeBlob(
                   frames,

@@ -18,8 +18,11 @@ public final class ObjectFrames {
 
   /** A sink that can take the objects of a fetch without a call for each. */
   public interface Sink extends Consumer<StoredObject> {
-    /** {@code frames} is one or more whole frames. */
-    void acceptFrames(byte[] frames);
+    /**
+     * The first {@code length} bytes are one or more whole frames. The caller reuses the array once
+     * this has returned normally.
+     */
+    void acceptFrames(byte[] frames, int length);
   }
 
   private ObjectFrames() {}
@@ -46,21 +49,21 @@ public final class ObjectFrames {
     return Arrays.copyOfRange(frames, offset + HEADER_BYTES, findEnd(frames, offset));
   }
 
-  public static int countFrames(byte[] frames) {
+  public static int countFrames(byte[] frames, int length) {
     int count = 0;
-    for (int offset = 0; offset < frames.length; offset = findEnd(frames, offset)) {
+    for (int offset = 0; offset < length; offset = findEnd(frames, offset)) {
       count++;
     }
     return count;
   }
 
   /** Passes whole {@code frames} to {@code sink}, as they are if it is a {@link Sink}. */
-  public static void sendFrames(byte[] frames, Consumer<StoredObject> sink) {
+  public static void sendFrames(byte[] frames, int length, Consumer<StoredObject> sink) {
     if (sink instanceof Sink frameSink) {
-      frameSink.acceptFrames(frames);
+      frameSink.acceptFrames(frames, length);
       return;
     }
-    for (int offset = 0; offset < frames.length; offset = findEnd(frames, offset)) {
+    for (int offset = 0; offset < length; offset = findEnd(frames, offset)) {
       sink.accept(new StoredObject(ObjectId.fromKey(frames, offset), copyPayload(frames, offset)));
     }
   }

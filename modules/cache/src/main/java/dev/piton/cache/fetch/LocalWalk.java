@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LocalWalk {
   /** A batch becomes one write. With its last part, it rarely is a humongous object for G1. */
-  private static final int BATCH_BYTES = 256 << 10;
+  private static final int BATCH_BYTES = 512 << 10;
 
   /** A step takes more heap than the frame of a tiny object. */
   private static final int MAX_BATCH_STEP_COUNT = 512;
@@ -191,9 +191,11 @@ final class LocalWalk {
 
   /** If a read fails, the walk returns to the start of the batch. */
   private boolean trySendBatch(Consumer<StoredObject> sink) {
-    byte[] frames = objects.readBatch(batch, pendingSteps);
+    int sizeBytes = batch.getSizeBytes();
+    byte[] frames = BatchBuffers.acquireBuffer(sizeBytes);
+    boolean isRead = objects.readBatch(batch, pendingSteps, frames);
     hasWaitedForDevice |= batch.hasWaitedForDevice();
-    if (frames == null) {
+    if (!isRead) {
       maxBatchedStepCount = walker.countPendingSteps();
       batchSteps.reversed().forEach(walker::restoreStep);
       scatteredId = null;
@@ -204,10 +206,12 @@ final class LocalWalk {
     batchSteps.clear();
     sentSeekCount = countSeeks();
     batch = new FrameBatch();
-    if (frames != null) {
+    if (isRead) {
       sendCount++;
-      ObjectFrames.sendFrames(frames, sink);
+      ObjectFrames.sendFrames(frames, sizeBytes, sink);
+      // After a failed read or write, another thread may still use the array.
+      BatchBuffers.releaseBuffer(frames);
     }
-    return frames != null;
+    return isRead;
   }
 }

@@ -92,16 +92,14 @@ public final class FrameBatch {
 
   /** Returns how many of the frames are from the log, given the result of the read. */
   public int countLogFrames(byte[] frames) {
-    return parts.isEmpty() ? 0 : ObjectFrames.countFrames(frames) - heapParts.size();
+    return parts.isEmpty() ? 0 : ObjectFrames.countFrames(frames, sizeBytes) - heapParts.size();
   }
 
-  /** Returns an array for the whole batch, with the frames from the heap in place. */
-  public byte[] createOutput() {
-    byte[] output = new byte[sizeBytes];
+  /** Puts the frames from the heap in their place in {@code output}. */
+  public void writeHeapFrames(byte[] output) {
     for (HeapPart part : heapParts) {
       ObjectFrames.writeFrame(part.object(), output, part.outputOffset());
     }
-    return output;
   }
 
   /** Returns false if an entry was that of another key with the same hash. */

@@ -7,8 +7,10 @@ import dev.piton.model.StoredObject;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
@@ -42,11 +44,16 @@ public final class ObjectLog implements AutoCloseable {
   private final DiskReads reads = new DiskReads(READ_TIMEOUT);
   private final SegmentTable table;
   private final LogWriter writer;
+  private final int admissionInterval;
 
   /**
    * The log holds less than {@code capacityBytes} if its index would pass {@code maxIndexBytes}.
+   *
+   * @param admissionInterval one in so many batches that miss the page cache is loaded into it. The
+   *     others take a {@link DirectRead}, so the page cache fills with what is read most often
    */
-  public ObjectLog(Path directory, long capacityBytes, long maxIndexBytes) {
+  public ObjectLog(Path directory, long capacityBytes, long maxIndexBytes, int admissionInterval) {
+    this.admissionInterval = admissionInterval;
     table =
         new SegmentTable(
             directory,
@@ -68,7 +75,11 @@ public final class ObjectLog implements AutoCloseable {
   /** {@code planner} runs only if the read has to wait for the device. */
   public byte @Nullable [] readFrames(LogKey key, Consumer<ReadAhead> planner) {
     FrameBatch batch = new FrameBatch();
-    return addToBatch(key, batch) ? readBatch(batch, planner) : null;
+    if (!addToBatch(key, batch)) {
+      return null;
+    }
+    byte[] output = new byte[batch.getSizeBytes()];
+    return readBatch(batch, planner, false, output) ? output : null;
   }
 
   /** Returns false if the log lacks {@code key}. It reads only the index, and counts as a use. */
@@ -83,34 +94,55 @@ public final class ObjectLog implements AutoCloseable {
   }
 
   /**
-   * Returns the frames of {@code batch}, or null if any is unreadable. Only a read that would wait
-   * for the device pays for the hand-off to another thread, and runs {@code planner}.
+   * Copies the frames of {@code batch} to the start of {@code output}. Returns false if any is
+   * unreadable; a read that has timed out may then still write to {@code output}. {@code planner}
+   * runs only if the page cache has to load a part, and no direct read is possible.
    */
-  public byte @Nullable [] readBatch(FrameBatch batch, Consumer<ReadAhead> planner) {
-    byte[] output = batch.createOutput();
-    if (batch.spans.isEmpty()) {
-      return output;
-    }
+  public boolean readBatch(FrameBatch batch, Consumer<ReadAhead> planner, byte[] output) {
+    batch.writeHeapFrames(output);
+    return batch.spans.isEmpty() || readBatch(batch, planner, admissionInterval > 1, output);
+  }
+
+  private boolean readBatch(
+      FrameBatch batch, Consumer<ReadAhead> planner, boolean mayReadDirectly, byte[] output) {
     try {
-      int cachedCount = reads.runInlineRead(() -> readCached(batch.spans, output));
-      List<FrameBatch.Span> uncached = batch.spans.subList(cachedCount, batch.spans.size());
+      List<FrameBatch.Span> cached = new ArrayList<>();
+      List<FrameBatch.Span> direct = new ArrayList<>();
+      int cachedCount =
+          reads.runInlineRead(() -> {
+            for (FrameBatch.Span span : batch.spans) {
+              boolean isDirect =
+                  mayReadDirectly && span.segment.isOnlyOnDevice(span.offset, span.length);
+              (isDirect ? direct : cached).add(span);
+            }
+            return readCached(cached, output);
+          });
+      List<FrameBatch.Span> uncached = new ArrayList<>(cached.subList(cachedCount, cached.size()));
+      batch.hasWaitedForDevice = !uncached.isEmpty() || !direct.isEmpty();
+      boolean isAdmitted =
+          direct.isEmpty() || ThreadLocalRandom.current().nextInt(admissionInterval) == 0;
+      boolean hasFailed = !isAdmitted && !DirectRead.tryReadSpans(direct, output, reads);
+      if (isAdmitted || hasFailed) {
+        uncached.addAll(direct);
+      }
       if (!uncached.isEmpty()) {
-        batch.hasWaitedForDevice = true;
         ReadAhead readAhead = new ReadAhead(table);
         if (uncached.getFirst().segment.gainsFromReadAhead()) {
           uncached.forEach(readAhead::addSpan);
-          planner.accept(readAhead);
+          if (!mayReadDirectly || !uncached.getFirst().segment.hasDirectReads() || hasFailed) {
+            planner.accept(readAhead);
+          }
         }
         if (!reads.runOffloadedRead(() -> readUncached(uncached, readAhead, output))) {
-          return null;
+          return false;
         }
       }
-      return batch.checkOutput(output) ? output : null;
+      return batch.checkOutput(output);
     } catch (TimeoutException _) {
-      return null;
+      return false;
     } catch (FrameBatch.DamageException e) {
       writer.reportDamage(e.segment, e.toString());
-      return null;
+      return false;
     }
   }
 

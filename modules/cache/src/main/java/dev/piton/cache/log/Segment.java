@@ -126,6 +126,38 @@ final class Segment {
     }
   }
 
+  /** False until the first blocking read has opened the file. */
+  boolean hasDirectReads() {
+    Handles current = handles.get();
+    return hasNonblockingReads && current != null && current.nonblocking().directDescriptor >= 0;
+  }
+
+  /**
+   * Returns whether the range is in the file, outside the page cache, and fit for a direct read.
+   */
+  boolean isOnlyOnDevice(int offset, int length) {
+    Handles current = handles.get();
+    if (current == null || !hasDirectReads() || !isWritten(offset + length) || !tryAcquire()) {
+      return false;
+    }
+    try {
+      // A neighbor's read may have loaded either end.
+      return current.nonblocking().isUncached(offset + length / 2);
+    } finally {
+      release();
+    }
+  }
+
+  /**
+   * Returns -1 if the segment is closed, or else a descriptor that is valid until {@link #release}.
+   */
+  long acquireDirectDescriptor() {
+    Handles current = handles.get();
+    return current != null && hasDirectReads() && tryAcquire()
+        ? current.nonblocking().directDescriptor
+        : -1;
+  }
+
   /** False on a file system without nonblocking reads, where each read needs a hand-off anyway. */
   boolean gainsFromReadAhead() {
     return hasNonblockingReads || !hasBeenRead;
@@ -168,7 +200,7 @@ final class Segment {
     return referenceCount.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;
   }
 
-  private void release() {
+  void release() {
     Handles current = referenceCount.decrementAndGet() == 0 ? handles.get() : null;
     if (current != null) {
       // The last close of a deleted file frees its blocks, which waits for the disk.

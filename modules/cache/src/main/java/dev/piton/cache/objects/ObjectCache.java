@@ -70,7 +70,10 @@ public final class ObjectCache implements AutoCloseable {
     log =
         diskDirectory != null && diskBytes > 0
             ? new ObjectLog(
-                diskDirectory, diskBytes, Math.max(MIN_INDEX_BYTES, memory.getCapacityBytes()))
+                diskDirectory,
+                diskBytes,
+                Math.max(MIN_INDEX_BYTES, memory.getCapacityBytes()),
+                memory.getPageAdmissionInterval())
             : null;
   }
 
@@ -120,16 +123,15 @@ public final class ObjectCache implements AutoCloseable {
     return log != null && log.addToBatch(key, batch);
   }
 
-  /** Returns null if a read fails. {@code pendingSteps} are those that follow {@code batch}. */
-  public byte @Nullable [] readBatch(FrameBatch batch, Iterable<WalkStep> pendingSteps) {
-    byte[] frames =
-        log == null
-            ? batch.createOutput()
-            : log.readBatch(batch, readAhead -> planSteps(pendingSteps, readAhead));
-    if (frames != null) {
-      diskHitCount.add(batch.countLogFrames(frames));
+  /** As {@link ObjectLog#readBatch}. {@code pendingSteps} are those that follow {@code batch}. */
+  public boolean readBatch(FrameBatch batch, Iterable<WalkStep> pendingSteps, byte[] output) {
+    if (log == null) {
+      batch.writeHeapFrames(output);
+      return true;
     }
-    return frames;
+    boolean isRead = log.readBatch(batch, readAhead -> planSteps(pendingSteps, readAhead), output);
+    diskHitCount.add(isRead ? batch.countLogFrames(output) : 0);
+    return isRead;
   }
 
   private byte @Nullable [] readFrames(LogKey key, @Nullable Iterable<WalkStep> pendingSteps) {

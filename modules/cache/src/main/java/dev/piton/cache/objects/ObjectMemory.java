@@ -23,4 +23,12 @@ public interface ObjectMemory {
   default void evictReplaced(List<? extends ObjectId> ids) {}
 
   void evictAll();
+
+  /**
+   * Returns the same policy for the page cache: of how many reads that miss it, one is loaded into
+   * it. 1 keeps what is recent, and more keep what is frequent.
+   */
+  default int getPageAdmissionInterval() {
+    return 1;
+  }
 }

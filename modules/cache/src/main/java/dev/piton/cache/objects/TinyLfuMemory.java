@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps the most frequently used objects, so that a scan of history does not evict the tip. */
 public final class TinyLfuMemory implements ObjectMemory {
+  /** A load into the page cache takes the CPU time of five direct reads. */
+  private static final int PAGE_ADMISSION_INTERVAL = 16;
+
   private final Cache<ObjectId, CachedObject> objects;
   private final long capacityBytes;
 
@@ -49,6 +52,11 @@ public final class TinyLfuMemory implements ObjectMemory {
   @Override
   public void evictReplaced(List<? extends ObjectId> ids) {
     objects.invalidateAll(ids);
+  }
+
+  @Override
+  public int getPageAdmissionInterval() {
+    return PAGE_ADMISSION_INTERVAL;
   }
 
   @Override

@@ -289,7 +289,7 @@ class LargeFetchTest {
           }
 
           @Override
-          public void acceptFrames(byte[] frames) {
+          public void acceptFrames(byte[] frames, int length) {
             writeCount.incrementAndGet();
           }
         });

@@ -99,7 +99,7 @@ class ObjectLogTest {
 
   @Test
   void segmentOfSmallObjectsEndsAtItsEntryLimit() throws IOException {
-    try (ObjectLog log = new ObjectLog(directory, 1L << 40, 1L << 30)) {
+    try (ObjectLog log = new ObjectLog(directory, 1L << 40, 1L << 30, 1)) {
       for (int index = 0; index <= SegmentTable.MAX_SEGMENT_ENTRY_COUNT; index++) {
         appendBlob(log, 8);
       }
@@ -110,7 +110,7 @@ class ObjectLogTest {
 
   @Test
   void evictsWhenItsIndexIsFull() {
-    try (ObjectLog log = new ObjectLog(directory, 1 << 20, 1000 * LogIndex.BYTES_PER_ENTRY)) {
+    try (ObjectLog log = new ObjectLog(directory, 1 << 20, 1000 * LogIndex.BYTES_PER_ENTRY, 1)) {
       StoredObject first = appendBlob(log, 100);
       for (int index = 0; index < 3000; index++) {
         appendBlob(log, 100);
@@ -180,8 +180,7 @@ class ObjectLogTest {
       assertThat(log.addToBatch(LogKey.ofObject(written.id()), batch)).isTrue();
       assertThat(log.addToBatch(LogKey.ofObject(unwritten.id()), batch)).isTrue();
 
-      assertThat(log.readBatch(batch, _ -> {}))
-          .isEqualTo(Run.ofObjects(List.of(written, unwritten)).bytes);
+      assertThat(readBatch(log, batch)).isEqualTo(Run.ofObjects(List.of(written, unwritten)).bytes);
       assertThat(batch.hasWaitedForDevice()).isTrue();
       assertThat(log.takeLoss()).isFalse();
     }
@@ -209,8 +208,7 @@ class ObjectLogTest {
           }
         }
         // A read may exceed its timeout on a saturated machine.
-        waitUntil(
-            () -> Arrays.equals(log.readBatch(batch, _ -> {}), Run.ofObjects(expected).bytes));
+        waitUntil(() -> Arrays.equals(readBatch(log, batch), Run.ofObjects(expected).bytes));
       }
       assertThat(objects).allMatch(object -> log.findSize(LogKey.ofObject(object.id())) > 0);
     }
@@ -308,7 +306,7 @@ class ObjectLogTest {
   }
 
   private ObjectLog openLog() {
-    return new ObjectLog(directory, CAPACITY_BYTES, 1 << 20);
+    return new ObjectLog(directory, CAPACITY_BYTES, 1 << 20, 1);
   }
 
   private StoredObject appendBlob(ObjectLog log, int sizeBytes) {
@@ -318,6 +316,11 @@ class ObjectLogTest {
     log.awaitQueueSpace();
     assertThat(log.appendRun(Run.ofFrame(LogKey.ofObject(object.id()), object.encoded()))).isTrue();
     return object;
+  }
+
+  static byte[] readBatch(ObjectLog log, FrameBatch batch) {
+    byte[] output = new byte[batch.getSizeBytes()];
+    return log.readBatch(batch, _ -> {}, output) ? output : null;
   }
 
   private static byte[] readPayload(ObjectLog log, StoredObject object) {

@@ -123,12 +123,12 @@ class DiskCacheTest {
           public void accept(StoredObject object) {
             byte[] frame = new byte[ObjectFrames.HEADER_BYTES + object.encoded().length];
             ObjectFrames.writeFrame(object, frame, 0);
-            acceptFrames(frame);
+            acceptFrames(frame, frame.length);
           }
 
           @Override
-          public void acceptFrames(byte[] frames) {
-            response.writeBytes(frames);
+          public void acceptFrames(byte[] frames, int length) {
+            response.write(frames, 0, length);
           }
         });
     return response.toByteArray();

@@ -83,14 +83,14 @@ public final class FetchProtocol {
       ObjectFrames.writeHeader(
           id.kind().getCode(), id.digest(), object.encoded().length, header, 0);
       beginFrames(object.encoded().length);
-      writeBytes(header);
-      writeBytes(object.encoded());
+      writeBytes(header, header.length);
+      writeBytes(object.encoded(), object.encoded().length);
     }
 
     @Override
-    public void acceptFrames(byte[] frames) {
-      beginFrames(frames.length);
-      writeBytes(frames);
+    public void acceptFrames(byte[] frames, int length) {
+      beginFrames(length);
+      writeBytes(frames, length);
     }
 
     private void beginFrames(int sizeBytes) {
@@ -102,9 +102,9 @@ public final class FetchProtocol {
       }
     }
 
-    private void writeBytes(byte[] bytes) {
+    private void writeBytes(byte[] bytes, int length) {
       try {
-        output.write(bytes);
+        output.write(bytes, 0, length);
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

@@ -197,6 +197,10 @@ final class CacheCluster {
     PageCache.dropFiles(getNode(role).dataDirectory());
   }
 
+  void fillPageCache(Role role) throws IOException {
+    PageCache.loadFiles(getNode(role).dataDirectory());
+  }
+
   /** Returns a client with a host's connections to the region cache. */
   PitonClient openRegionClient(HttpTransport transport) {
     LocalNode region = getNode(Role.REGION);

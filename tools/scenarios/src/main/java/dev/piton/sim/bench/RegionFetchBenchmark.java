@@ -83,6 +83,7 @@ final class RegionFetchBenchmark implements AutoCloseable {
       throws IOException, InterruptedException {
     Duration time = duration.dividedBy(2);
     JobRunner runner = createComparer(jobs, tip);
+    cluster.fillPageCache(Role.REGION);
     Meter alone = new Meter();
     alone.runJobs(jobs, runner, time, Integer.MAX_VALUE);
     Figure aloneFigure = Figure.ofMedian(alone.latencies, "piton_alone");
@@ -125,8 +126,8 @@ final class RegionFetchBenchmark implements AutoCloseable {
       throws IOException, InterruptedException {
     JobRunner verifier = (client, job) -> checkOut(client, job, tip);
     Figure disk = measureUncached("piton", jobs, verifier);
-    // This also brings every job into the page cache.
     JobRunner comparer = createComparer(jobs, tip);
+    cluster.fillPageCache(Role.REGION);
     Figure pageCache = measureCached("piton_page_cache", jobs, verifier);
     Figure busyPageCache = measureCached("piton_busy_page_cache", jobs, comparer);
     Figure busy = measureUncached("piton_busy", jobs, comparer);
