@@ -33,6 +33,14 @@ public interface ObjectSource extends TreeSource {
   }
 
   /**
+   * Has a cache load objects that may never be read. It may leave the hash of a blob to {@link
+   * #decodeContent}.
+   */
+  default void loadAhead(List<Want> wants) {
+    fetch(wants, _ -> {});
+  }
+
+  /**
    * As {@link #fetch}, without the first {@code skipCount} objects, of which it reads no content.
    * The default suits a local source.
    */

@@ -250,7 +250,7 @@ final class Prefetcher {
   private boolean fetchWants(List<Want> wants) {
     return tryRun(() -> {
       if (!wants.isEmpty()) {
-        objects.fetch(wants, _ -> {});
+        objects.loadAhead(wants);
       }
     });
   }

@@ -46,7 +46,7 @@ final class ReadHistory {
       if (objectCount > MAX_OBJECT_COUNT || contentBytes > MAX_CONTENT_BYTES) {
         return;
       }
-      objects.fetch(batch.wants, _ -> {});
+      objects.loadAhead(batch.wants);
       Batch next = new Batch();
       batch.differences.forEach(difference -> compareTrees(objects, difference, next));
       batch = next;

@@ -45,6 +45,13 @@ public final class Fetcher {
     new Fetch(wants).streamResponse(sink);
   }
 
+  /** Loads all of {@code wants}, and hashes only the blobs that the disk does not take. */
+  public void loadAhead(List<Want> wants) {
+    Fetch fetch = new Fetch(wants);
+    fetch.defersHashing = true;
+    fetch.streamResponse(_ -> {});
+  }
+
   /** Omits the first {@code skipCount} objects, and loads no content for them. */
   public void resumeFetch(List<Want> wants, long skipCount, Consumer<StoredObject> sink) {
     Fetch fetch = new Fetch(wants);
@@ -54,12 +61,12 @@ public final class Fetcher {
 
   /** Loads as much of {@code want} as a fetch may read ahead, which bounds a misprediction. */
   public void prefetch(Want want) {
-    new Fetch(List.of(want)).loadAhead();
+    new Fetch(List.of(want)).loadFirstObject();
   }
 
   public CachedObject readObject(ObjectId id) {
     CachedObject cached = objects.findObject(id);
-    return cached != null ? cached : new Fetch(List.of(new Want.Single(id))).loadAhead();
+    return cached != null ? cached : new Fetch(List.of(new Want.Single(id))).loadFirstObject();
   }
 
   private final class Fetch {
@@ -69,6 +76,7 @@ public final class Fetcher {
     private final Iterable<WalkStep> pendingSteps;
     private @Nullable PathSelection coldPaths;
     private @Nullable Batch leftStream;
+    private boolean defersHashing;
 
     Fetch(List<Want> wants) {
       policyState = policy.beginFetch(wants);
@@ -77,7 +85,7 @@ public final class Fetcher {
       pendingSteps = localWalk.pendingSteps;
     }
 
-    CachedObject loadAhead() {
+    CachedObject loadFirstObject() {
       FetchBuffer fetchBuffer = createBuffer();
       fillBuffer(fetchBuffer, pendingSteps, Delivery.NONE);
       return requireNonNull(fetchBuffer.findObject(requireNonNull(walker.getNextId())));
@@ -111,6 +119,11 @@ public final class Fetcher {
               @Override
               public boolean mayBlock() {
                 return true;
+              }
+
+              @Override
+              public boolean defersHashing() {
+                return defersHashing;
               }
             };
         fillBuffer(fetchBuffer, pendingSteps, delivery);

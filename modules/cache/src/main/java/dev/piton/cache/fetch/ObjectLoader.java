@@ -249,7 +249,10 @@ public final class ObjectLoader {
                 context.reclaimSlot();
               }
               upstream.recordObject(object);
-              response.addObject(objects.verifyObject(object));
+              response.addObject(
+                  delivery.defersHashing() && object.id() instanceof BlobId
+                      ? new CachedObject(object, null)
+                      : objects.verifyObject(object));
             };
         if (!batch.isStream) {
           source.fetch(wants, sink);

@@ -267,26 +267,27 @@ public final class ObjectCache implements AutoCloseable {
         unwritten.add(cached.object());
       }
     }
-    addObjects(added, unwritten.isEmpty() ? null : Run.ofObjects(unwritten), false);
+    addObjects(added, unwritten.isEmpty() ? null : Run.ofObjects(unwritten), false, true);
   }
 
   /**
    * Takes the objects of {@code walk} so far. The heap gets those that the disk does not take, and
-   * unless {@code isBulk}, all but blobs.
+   * unless {@code isBulk}, all but blobs. Unless {@code areBlobsHashed}, it hashes those that it gets.
    */
-  public void admitWalk(WalkRecorder walk, boolean isBulk) {
-    addObjects(walk.getObjects(), log == null ? null : walk.buildRun(log), isBulk);
+  public void admitWalk(WalkRecorder walk, boolean isBulk, boolean areBlobsHashed) {
+    addObjects(walk.getObjects(), log == null ? null : walk.buildRun(log), isBulk, areBlobsHashed);
     walk.clearObjects();
   }
 
-  private void addObjects(List<CachedObject> added, @Nullable Run run, boolean isBulk) {
+  private void addObjects(List<CachedObject> added, @Nullable Run run, boolean isBulk, boolean areBlobsHashed) {
     // A disk that is smaller than the heap would evict first.
     boolean isOnDisk =
         log != null && (run == null || log.appendRun(run)) && diskBytes > memory.getCapacityBytes();
     // Parents last: a walk that found a parent early would request its children again.
     for (CachedObject cached : added.reversed()) {
-      if (!isOnDisk || !(isBulk || cached.object().id() instanceof BlobId)) {
-        addToMemory(cached);
+      boolean isBlob = cached.object().id() instanceof BlobId;
+      if (!isOnDisk || !(isBulk || isBlob)) {
+        addToMemory(isBlob && !areBlobsHashed ? verifyObject(cached.object()) : cached);
       }
       indexManifest(cached.object());
     }
