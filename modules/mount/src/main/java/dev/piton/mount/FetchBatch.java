@@ -1,11 +1,11 @@
 package dev.piton.mount;
 
+import dev.piton.api.ObjectSource;
 import dev.piton.api.Want;
 import dev.piton.model.PathHash;
 import dev.piton.model.PathSelection;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.Tree;
-import dev.piton.model.TreeSource;
 import dev.piton.model.TreeValue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -22,7 +22,17 @@ final class FetchBatch {
   /** Fetching more for one cause could evict the first objects before the job reads them. */
   private static final long MAX_TOTAL_BYTES = 1 << 30;
 
-  record Item(RepositoryPath path, PathHash pathHash, TreeValue value) {}
+  /** One request brings all trees of a directory up to this cost, about 3 MB of them. */
+  private static final long MAX_TREE_WALK_COST_BYTES = Long.getLong("x.walk", 256 << 20);
+
+  /**
+   * @param hasTrees whether the trees below it were loaded with those of a directory above
+   */
+  record Item(RepositoryPath path, PathHash pathHash, TreeValue value, boolean hasTrees) {
+    Item(RepositoryPath path, PathHash pathHash, TreeValue value) {
+      this(path, pathHash, value, false);
+    }
+  }
 
   final List<Want> wants = new ArrayList<>();
   final List<RepositoryPath> paths = new ArrayList<>();
@@ -32,15 +42,20 @@ final class FetchBatch {
 
   /** Divides {@code items} in their order, and leaves out the parts that {@code claim} rejects. */
   static void splitItems(
-      TreeSource trees, List<Item> items, Predicate<Item> claim, Consumer<FetchBatch> output) {
+      ObjectSource objects, List<Item> items, Predicate<Item> claim, Consumer<FetchBatch> output) {
     Deque<Item> pending = new ArrayDeque<>(items);
     FetchBatch batch = new FetchBatch();
     for (long totalBytes = 0; !pending.isEmpty() && totalBytes < MAX_TOTAL_BYTES; ) {
       Item item = pending.removeFirst();
       long costBytes = Prefetcher.estimateCost(item.value());
       if (item.value() instanceof TreeValue.Directory directory && costBytes > MAX_COST_BYTES) {
-        for (Tree.Member member : trees.readTree(directory.id()).members().reversed()) {
-          pending.addFirst(createItem(item, member));
+        boolean loadsTrees = !item.hasTrees() && costBytes <= MAX_TREE_WALK_COST_BYTES;
+        if (loadsTrees) {
+          objects.loadAhead(
+              List.of(new Want.Walk(directory.id(), PathSelection.ALL, Want.Depth.TREES)));
+        }
+        for (Tree.Member member : objects.readTree(directory.id()).members().reversed()) {
+          pending.addFirst(createItem(item, member, loadsTrees || item.hasTrees()));
         }
       } else {
         totalBytes += Math.min(costBytes, MAX_COST_BYTES);
@@ -56,18 +71,23 @@ final class FetchBatch {
   }
 
   /** A shard has no path, so it counts as too large and is divided into its entries. */
-  private static Item createItem(Item parent, Tree.Member member) {
+  private static Item createItem(Item parent, Tree.Member member, boolean hasTrees) {
     return switch (member) {
       case Tree.Entry entry ->
           new Item(
               parent.path().resolve(entry.name()),
               parent.pathHash().resolveChild(entry.name()),
-              entry.value());
+              entry.value(),
+              hasTrees);
       case Tree.Shard shard ->
           new Item(
               parent.path(),
               parent.pathHash(),
-              new TreeValue.Directory(shard.value().id(), 0, MAX_COST_BYTES + 1));
+              new TreeValue.Directory(
+                  shard.value().id(),
+                  0,
+                  Math.max(Prefetcher.estimateCost(shard.value()), MAX_COST_BYTES + 1)),
+              hasTrees);
     };
   }
 

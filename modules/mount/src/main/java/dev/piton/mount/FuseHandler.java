@@ -22,6 +22,9 @@ final class FuseHandler {
 
   private final NodeTable nodes;
 
+  /** A LOOKUP that wakes another core takes six times as long, so it never pays there. */
+  private final ListingPolicy listings = new ListingPolicy(MountThreads.HAS_ONE_CORE && !Boolean.getBoolean("x.plus"));
+
   FuseHandler(NodeTable nodes) {
     this.nodes = nodes;
   }
@@ -86,6 +89,9 @@ final class FuseHandler {
     } else if (name != null) {
       child = files.findChild(request.nodeId(), parent, name);
     }
+    if (child != null && child.isFile()) {
+      listings.recordFileLookup();
+    }
     reply.appendEntry(child == null ? 0 : nodes.acquireNode(child), child);
   }
 
@@ -102,9 +108,11 @@ final class FuseHandler {
         directory,
         request.getOffset() - DOT_NAMES.size(),
         (name, child, nextOffset) -> page.addChild(name, child, nextOffset + DOT_NAMES.size()));
+    boolean createsFileInodes = listings.recordListing(page.fileCount);
     for (int index = 0; index < page.children.size(); index++) {
       Child child = page.children.get(index);
-      long id = index < dotCount ? 0 : nodes.acquireNode(child.node());
+      boolean hasInode = index >= dotCount && (createsFileInodes || !child.node().isFile());
+      long id = hasInode ? nodes.acquireNode(child.node()) : 0;
       reply.appendDirectoryEntry(child.name(), id, child.node(), child.nextOffset());
     }
   }
@@ -115,6 +123,7 @@ final class FuseHandler {
   /** The children that fit one reply. */
   private static final class Page {
     final List<Child> children = new ArrayList<>();
+    int fileCount;
     private int freeBytes;
 
     Page(int capacityBytes) {
@@ -124,7 +133,11 @@ final class FuseHandler {
     boolean addChild(String name, Node node, long nextOffset) {
       byte[] bytes = name.getBytes(UTF_8);
       freeBytes -= FuseReply.measureDirectoryEntry(bytes);
-      return freeBytes >= 0 && children.add(new Child(bytes, node, nextOffset));
+      if (freeBytes < 0) {
+        return false;
+      }
+      fileCount += node.isFile() ? 1 : 0;
+      return children.add(new Child(bytes, node, nextOffset));
     }
   }
 }

@@ -46,6 +46,9 @@ final class Prefetcher {
   /** What an object costs besides its bytes, in the cache and on the way there. */
   private static final long OBJECT_COST_BYTES = 2 << 10;
 
+  /** A listing that misses brings all trees of a directory up to this cost: about 1 MiB of them. */
+  private static final long MAX_TREE_WALK_COST_BYTES = Long.getLong("x.list", 64 << 20);
+
   private static final long MAX_SIBLING_BYTES = 64 << 10;
   private static final int CHUNK_READAHEAD_COUNT = 8;
   private static final int THREAD_COUNT =
@@ -217,6 +220,10 @@ final class Prefetcher {
       startChunkReadahead(node.getBlob(), request.getOffset());
     } else if (!node.isDirectory() && directory != null && directory.findBaseTree() == null) {
       fetchSiblings(directory.getTree());
+    } else if (request.opcode() == FuseRequest.READDIRPLUS && node.findBaseTree() == null && MAX_TREE_WALK_COST_BYTES > 0) {
+      Want.Depth depth =
+          node.sizeBytes() <= MAX_TREE_WALK_COST_BYTES ? Want.Depth.TREES : Want.Depth.CHILDREN;
+      fetchWants(List.of(new Want.Walk(node.getTree(), PathSelection.ALL, depth)));
     }
   }
 
