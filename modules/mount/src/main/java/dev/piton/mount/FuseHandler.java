@@ -22,9 +22,6 @@ final class FuseHandler {
 
   private final NodeTable nodes;
 
-  /** A LOOKUP that wakes another core takes six times as long, so it never pays there. */
-  private final ListingPolicy listings = new ListingPolicy(MountThreads.HAS_ONE_CORE && !Boolean.getBoolean("x.plus"));
-
   FuseHandler(NodeTable nodes) {
     this.nodes = nodes;
   }
@@ -89,9 +86,6 @@ final class FuseHandler {
     } else if (name != null) {
       child = files.findChild(request.nodeId(), parent, name);
     }
-    if (child != null && child.isFile()) {
-      listings.recordFileLookup();
-    }
     reply.appendEntry(child == null ? 0 : nodes.acquireNode(child), child);
   }
 
@@ -108,11 +102,9 @@ final class FuseHandler {
         directory,
         request.getOffset() - DOT_NAMES.size(),
         (name, child, nextOffset) -> page.addChild(name, child, nextOffset + DOT_NAMES.size()));
-    boolean createsFileInodes = listings.recordListing(page.fileCount);
     for (int index = 0; index < page.children.size(); index++) {
       Child child = page.children.get(index);
-      boolean hasInode = index >= dotCount && (createsFileInodes || !child.node().isFile());
-      long id = hasInode ? nodes.acquireNode(child.node()) : 0;
+      long id = index < dotCount ? 0 : nodes.acquireNode(child.node());
       reply.appendDirectoryEntry(child.name(), id, child.node(), child.nextOffset());
     }
   }
@@ -123,7 +115,6 @@ final class FuseHandler {
   /** The children that fit one reply. */
   private static final class Page {
     final List<Child> children = new ArrayList<>();
-    int fileCount;
     private int freeBytes;
 
     Page(int capacityBytes) {
@@ -133,11 +124,7 @@ final class FuseHandler {
     boolean addChild(String name, Node node, long nextOffset) {
       byte[] bytes = name.getBytes(UTF_8);
       freeBytes -= FuseReply.measureDirectoryEntry(bytes);
-      if (freeBytes < 0) {
-        return false;
-      }
-      fileCount += node.isFile() ? 1 : 0;
-      return children.add(new Child(bytes, node, nextOffset));
+      return freeBytes >= 0 && children.add(new Child(bytes, node, nextOffset));
     }
   }
 }

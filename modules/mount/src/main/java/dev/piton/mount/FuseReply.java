@@ -73,7 +73,7 @@ final class FuseReply {
                 | DO_READDIRPLUS
                 | PARALLEL_DIROPS
                 | CACHE_SYMLINKS
-                | INIT_EXT | (Integer.getInteger("x.pages", 0) > 0 ? 1L << 22 : 0)
+                | INIT_EXT
                 | ALLOW_IDMAP);
     int maxReadaheadBytes = offer.getInt(8);
     buffer
@@ -83,7 +83,7 @@ final class FuseReply {
         .putInt((int) flags);
     buffer.putShort(MAX_BACKGROUND_REQUEST_COUNT).putShort(MAX_BACKGROUND_REQUEST_COUNT);
     // max_write, time_gran, max_pages with map_alignment, and flags2.
-    buffer.putInt(BLOCK_BYTES).putInt(1).putInt(Integer.getInteger("x.pages", 0)).putInt((int) (flags >>> Integer.SIZE));
+    buffer.putInt(BLOCK_BYTES).putInt(1).putInt(0).putInt((int) (flags >>> Integer.SIZE));
     appendZeros(28);
   }
 

@@ -27,7 +27,7 @@ final class LayerPlanner {
   private static final int CHANGESETS_PER_BASE = 256;
 
   /** A typical changeset then changes 3% of the directories in {@link #computeMaxDistance}. */
-  private static final long FILES_PER_DELTA_CHANGESET = Long.getLong("x.delta", 4000);
+  private static final long FILES_PER_DELTA_CHANGESET = 4000;
 
   private static final int MAX_RETAINED_COUNT = 24;
 

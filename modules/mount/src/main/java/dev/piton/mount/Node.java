@@ -31,7 +31,6 @@ record Node(
     long sizeBytes,
     long parentId) {
   static final long ROOT_ID = 1;
-  static final boolean X = Boolean.getBoolean("x.share");
 
   /** The order is stored in the {@link NodeTable}. */
   enum Type {
@@ -53,10 +52,6 @@ record Node(
 
   boolean isDirectory() {
     return type == Type.DIRECTORY;
-  }
-
-  boolean isFile() {
-    return type == Type.FILE || type == Type.EXECUTABLE;
   }
 
   TreeId getTree() {
@@ -90,11 +85,11 @@ record Node(
         && path.low() == other.path.low()
         && content.equals(other.content)
         && Objects.equals(secondContent, other.secondContent)
-        && (X || !isDirectory() || parentId == other.parentId);
+        && (!isDirectory() || parentId == other.parentId);
   }
 
   int hashIdentity() {
     long hash = path.low() + content.word2() + (secondContent == null ? 0 : secondContent.word3());
-    return Long.hashCode(hash + (isDirectory() && !X ? parentId * 0x9e3779b97f4a7c15L : 0));
+    return Long.hashCode(hash + (isDirectory() ? parentId * 0x9e3779b97f4a7c15L : 0));
   }
 }
