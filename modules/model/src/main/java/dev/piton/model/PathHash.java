@@ -3,6 +3,7 @@ package dev.piton.model;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Half of a SHA-256 value over the components of a path, which a mount keeps for each inode. */
 public record PathHash(long high, long low) {
@@ -22,5 +23,16 @@ public record PathHash(long high, long low) {
                 .put(bytes)
                 .array());
     return new PathHash(digest.word0(), digest.word1());
+  }
+
+  /** Written out for the reason that {@link Digest#equals} gives. */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof PathHash hash && high == hash.high && low == hash.low;
+  }
+
+  @Override
+  public int hashCode() {
+    return Long.hashCode(low);
   }
 }

@@ -6,31 +6,34 @@ import dev.piton.model.PathHash;
 import dev.piton.model.PathSelection;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.Tree;
+import dev.piton.model.TreeId;
 import dev.piton.model.TreeValue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 
 /** Files and whole directories that one fetch loads ahead. Not thread-safe. */
 final class FetchBatch {
-  /** The objects of a batch stay in the cache's memory until the kernel has read them. */
+  /** A miss waits for its whole batch. */
   private static final long MAX_COST_BYTES = 8 << 20;
+
+  /** One request brings all trees of a directory up to this cost, which are a few MB. */
+  private static final long MAX_TREE_WALK_COST_BYTES = 256 << 20;
 
   /** Fetching more for one cause could evict the first objects before the job reads them. */
   private static final long MAX_TOTAL_BYTES = 1 << 30;
 
-  /** One request brings all trees of a directory up to this cost, about 3 MB of them. */
-  private static final long MAX_TREE_WALK_COST_BYTES = Long.getLong("x.walk", 256 << 20);
-
   /**
-   * @param hasTrees whether the trees below it were loaded with those of a directory above
+   * @param isShard whether {@code value} is only a part of the directory at {@code path}
+   * @param hasTrees whether its trees were loaded with those of a directory above
    */
-  record Item(RepositoryPath path, PathHash pathHash, TreeValue value, boolean hasTrees) {
+  record Item(
+      RepositoryPath path, PathHash pathHash, TreeValue value, boolean isShard, boolean hasTrees) {
     Item(RepositoryPath path, PathHash pathHash, TreeValue value) {
-      this(path, pathHash, value, false);
+      this(path, pathHash, value, false, false);
     }
   }
 
@@ -40,29 +43,30 @@ final class FetchBatch {
   private long costBytes;
   private int pathBytes;
 
-  /** Divides {@code items} in their order, and leaves out the parts that {@code claim} rejects. */
+  /** Divides {@code items} in their order, without the directories that {@code claim} rejects. */
   static void splitItems(
-      ObjectSource objects, List<Item> items, Predicate<Item> claim, Consumer<FetchBatch> output) {
+      ObjectSource objects,
+      List<Item> items,
+      BiPredicate<PathHash, TreeId> claim,
+      Consumer<FetchBatch> output) {
     Deque<Item> pending = new ArrayDeque<>(items);
     FetchBatch batch = new FetchBatch();
     for (long totalBytes = 0; !pending.isEmpty() && totalBytes < MAX_TOTAL_BYTES; ) {
       Item item = pending.removeFirst();
       long costBytes = Prefetcher.estimateCost(item.value());
-      if (item.value() instanceof TreeValue.Directory directory && costBytes > MAX_COST_BYTES) {
-        boolean loadsTrees = !item.hasTrees() && costBytes <= MAX_TREE_WALK_COST_BYTES;
-        if (loadsTrees) {
-          objects.loadAhead(
-              List.of(new Want.Walk(directory.id(), PathSelection.ALL, Want.Depth.TREES)));
+      if (item.value() instanceof TreeValue.Directory directory) {
+        if (!item.isShard() && !claim.test(item.pathHash(), directory.id())) {
+          continue;
         }
-        for (Tree.Member member : objects.readTree(directory.id()).members().reversed()) {
-          pending.addFirst(createItem(item, member, loadsTrees || item.hasTrees()));
+        if (item.isShard() || costBytes > MAX_COST_BYTES) {
+          divideDirectory(objects, item, directory).reversed().forEach(pending::addFirst);
+          continue;
         }
-      } else {
-        totalBytes += Math.min(costBytes, MAX_COST_BYTES);
-        if (claim.test(item) && batch.addItem(item, costBytes)) {
-          output.accept(batch);
-          batch = new FetchBatch();
-        }
+      }
+      totalBytes += Math.min(costBytes, MAX_COST_BYTES);
+      if (batch.addItem(item, costBytes)) {
+        output.accept(batch);
+        batch = new FetchBatch();
       }
     }
     if (!batch.wants.isEmpty()) {
@@ -70,25 +74,26 @@ final class FetchBatch {
     }
   }
 
-  /** A shard has no path, so it counts as too large and is divided into its entries. */
-  private static Item createItem(Item parent, Tree.Member member, boolean hasTrees) {
-    return switch (member) {
-      case Tree.Entry entry ->
-          new Item(
-              parent.path().resolve(entry.name()),
-              parent.pathHash().resolveChild(entry.name()),
-              entry.value(),
-              hasTrees);
-      case Tree.Shard shard ->
-          new Item(
-              parent.path(),
-              parent.pathHash(),
-              new TreeValue.Directory(
-                  shard.value().id(),
-                  0,
-                  Math.max(Prefetcher.estimateCost(shard.value()), MAX_COST_BYTES + 1)),
-              hasTrees);
-    };
+  private static List<Item> divideDirectory(
+      ObjectSource objects, Item item, TreeValue.Directory directory) {
+    boolean hasTrees = Prefetcher.estimateCost(directory) <= MAX_TREE_WALK_COST_BYTES;
+    if (hasTrees && !item.hasTrees()) {
+      objects.loadAhead(
+          List.of(new Want.Walk(directory.id(), PathSelection.ALL, Want.Depth.TREES)));
+    }
+    List<Item> children = new ArrayList<>();
+    for (Tree.Member member : objects.readTree(directory.id()).members()) {
+      children.add(
+          member instanceof Tree.Entry entry
+              ? new Item(
+                  item.path().resolve(entry.name()),
+                  item.pathHash().resolveChild(entry.name()),
+                  entry.value(),
+                  false,
+                  hasTrees)
+              : new Item(item.path(), item.pathHash(), member.value(), true, hasTrees));
+    }
+    return children;
   }
 
   /** Returns whether the batch is full. Of a large file, only the manifest is fetched. */

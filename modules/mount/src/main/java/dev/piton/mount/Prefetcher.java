@@ -28,7 +28,9 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,13 +49,13 @@ final class Prefetcher {
   private static final long OBJECT_COST_BYTES = 2 << 10;
 
   /** A listing that misses brings all trees of a directory up to this cost: about 1 MiB of them. */
-  private static final long MAX_TREE_WALK_COST_BYTES = Long.getLong("x.list", 64 << 20);
+  private static final long MAX_TREE_WALK_COST_BYTES = 64 << 20;
 
   private static final long MAX_SIBLING_BYTES = 64 << 10;
   private static final int CHUNK_READAHEAD_COUNT = 8;
   private static final int THREAD_COUNT =
       Math.clamp(Runtime.getRuntime().availableProcessors(), 1, 4);
-  private static final int MAX_QUEUED_COUNT = 4096;
+  private static final int MAX_QUEUED_COUNT = 512;
   private static final int MAX_TRACKED_COUNT = 16_384;
   private static final Duration RETENTION = Duration.ofMinutes(5);
 
@@ -72,7 +74,7 @@ final class Prefetcher {
   private final Cache<Object, Boolean> claims = createCache();
 
   /** The batch that will bring each path. */
-  private final Cache<PathHash, FutureTask<Boolean>> pendingFetches = createCache();
+  private final Map<PathHash, FutureTask<Boolean>> pendingFetches = new ConcurrentHashMap<>();
 
   Prefetcher(ObjectSource objects) {
     this.objects = objects;
@@ -86,8 +88,7 @@ final class Prefetcher {
             10,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(MAX_QUEUED_COUNT),
-            MountThreads.createFactory("mount-prefetch"),
-            new ThreadPoolExecutor.DiscardPolicy());
+            MountThreads.createFactory("mount-prefetch"));
     executor.allowCoreThreadTimeOut(true);
     return executor;
   }
@@ -106,7 +107,7 @@ final class Prefetcher {
 
   /**
    * Starts to fetch {@code values} in their order, and passes the paths of each batch that has
-   * arrived to {@code listener}. A path that was fetched lately for an equal {@code scope} is left
+   * arrived to {@code listener}. A directory that was fetched lately for an equal {@code scope} is left
    * out. Returns the thread that queues the batches.
    */
   Thread startPathFetch(
@@ -115,12 +116,12 @@ final class Prefetcher {
       Consumer<List<RepositoryPath>> listener) {
     List<FetchBatch.Item> items = new ArrayList<>();
     values.forEach((path, value) -> items.add(new FetchBatch.Item(path, PathHash.of(path), value)));
-    return startBatches(items, item -> tryClaim(List.of(scope, item.path())), listener);
+    return startBatches(items, (path, _) -> tryClaim(List.of(scope, path)), listener);
   }
 
   private Thread startBatches(
       List<FetchBatch.Item> items,
-      Predicate<FetchBatch.Item> claim,
+      BiPredicate<PathHash, TreeId> claim,
       Consumer<List<RepositoryPath>> listener) {
     return startTask(
         () -> FetchBatch.splitItems(objects, items, claim, batch -> queueBatch(batch, listener)));
@@ -129,14 +130,20 @@ final class Prefetcher {
   private void queueBatch(FetchBatch batch, Consumer<List<RepositoryPath>> listener) {
     FutureTask<Boolean> fetch = new FutureTask<>(() -> fetchWants(batch.wants));
     batch.pathHashes.forEach(path -> pendingFetches.put(path, fetch));
-    executor.execute(() -> {
-      fetch.run();
-      boolean isLoaded = awaitFetch(fetch);
-      batch.pathHashes.forEach(path -> pendingFetches.asMap().remove(path, fetch));
-      if (isLoaded) {
-        listener.accept(batch.paths);
-      }
-    });
+    Runnable removal = () -> batch.pathHashes.forEach(path -> pendingFetches.remove(path, fetch));
+    try {
+      executor.execute(() -> {
+        fetch.run();
+        boolean isLoaded = awaitFetch(fetch);
+        removal.run();
+        if (isLoaded) {
+          listener.accept(batch.paths);
+        }
+      });
+    } catch (RejectedExecutionException _) {
+      // The queue is full, so each read loads its own object.
+      removal.run();
+    }
   }
 
   private static boolean awaitFetch(FutureTask<Boolean> fetch) {
@@ -148,7 +155,7 @@ final class Prefetcher {
   /** Runs the queued batch that has {@code node} now, or waits for it if it runs already. */
   private boolean joinPendingFetch(NodeTable nodes, Node node) {
     for (Node above = node; above != null; above = nodes.findNode(above.parentId())) {
-      FutureTask<Boolean> fetch = pendingFetches.getIfPresent(above.path());
+      FutureTask<Boolean> fetch = pendingFetches.get(above.path());
       if (fetch != null && !fetch.isDone()) {
         Thread.startVirtualThread(fetch);
         return awaitFetch(fetch);
@@ -207,20 +214,17 @@ final class Prefetcher {
             List.of(new Want.Walk(covered.getTree(), PathSelection.ALL, Want.Depth.CONTENT)));
         return;
       }
-      TreeValue value = new TreeValue.Directory(covered.getTree(), 0, covered.sizeBytes());
+      TreeValue.Directory value = new TreeValue.Directory(covered.getTree(), 0, covered.sizeBytes());
       startBatches(
           List.of(new FetchBatch.Item(RepositoryPath.ROOT, covered.path(), value)),
-          item ->
-              item.value().equals(value)
-                  || !(item.value() instanceof TreeValue.Directory part)
-                  || tryClaim(part.id()),
+          (_, tree) -> tree.equals(value.id()) || tryClaim(tree),
           _ -> {});
     }
     if (request.opcode() == FuseRequest.READ && node.secondContent() != null) {
       startChunkReadahead(node.getBlob(), request.getOffset());
     } else if (!node.isDirectory() && directory != null && directory.findBaseTree() == null) {
       fetchSiblings(directory.getTree());
-    } else if (request.opcode() == FuseRequest.READDIRPLUS && node.findBaseTree() == null && MAX_TREE_WALK_COST_BYTES > 0) {
+    } else if (request.opcode() == FuseRequest.READDIRPLUS && node.findBaseTree() == null) {
       Want.Depth depth =
           node.sizeBytes() <= MAX_TREE_WALK_COST_BYTES ? Want.Depth.TREES : Want.Depth.CHILDREN;
       fetchWants(List.of(new Want.Walk(node.getTree(), PathSelection.ALL, depth)));
