@@ -3,6 +3,7 @@ package dev.piton.mount;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.piton.api.Deadline;
+import dev.piton.api.JobScheduler;
 import dev.piton.api.Redactions;
 import dev.piton.api.RequestContext;
 import dev.piton.model.BlobId;
@@ -40,6 +41,10 @@ final class FuseSession {
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
   private static final int REQUEST_BUFFER_BYTES = 64 << 10;
   private static final int USUAL_MAX_READ_BYTES = 128 << 10;
+
+  /** About a millisecond of work, after which a reader yields to small jobs. */
+  private static final int REQUESTS_PER_STEP = 32;
+
   private static final int READER_COUNT =
       Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8);
 
@@ -128,7 +133,10 @@ final class FuseSession {
       MemorySegment memory = arena.allocate(REQUEST_BUFFER_BYTES, Long.BYTES);
       ByteBuffer message = memory.asByteBuffer().order(ByteOrder.nativeOrder());
       FuseReply reply = new FuseReply(arena, USUAL_MAX_READ_BYTES);
-      while (true) {
+      for (long readCount = 1; ; readCount++) {
+        if (readCount % REQUESTS_PER_STEP == 0) {
+          JobScheduler.yieldToSmallJobs();
+        }
         turns.awaitTurn(readerIndex);
         int result = Libc.READ.invoke(device, memory.address(), memory.byteSize());
         if (result >= 0) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Deadline;
+import dev.piton.api.JobScheduler;
 import dev.piton.api.ObjectSource;
 import dev.piton.api.Redactions;
 import dev.piton.model.BlobId;
@@ -139,6 +140,8 @@ public final class MountService {
 
   private HelperConnection.Reply callHelper(
       int type, SocketChannel job, List<View> layers, byte[] state) {
+    // The helper waits for the readers of the device, which would yield to a small job.
+    JobScheduler.expectWork(Integer.MAX_VALUE);
     Callable<HelperConnection.Reply> call =
         () -> {
           try (HelperConnection connection = connectWithSession()) {

@@ -8,7 +8,6 @@ import java.util.concurrent.ThreadFactory;
  */
 final class MountThreads {
   static final boolean HAS_FEW_CORES = Runtime.getRuntime().availableProcessors() <= 2;
-  static final boolean HAS_ONE_CORE = Runtime.getRuntime().availableProcessors() == 1;
 
   private static final int PRIO_PROCESS = 0;
 

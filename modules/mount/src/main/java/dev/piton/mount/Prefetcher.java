@@ -3,6 +3,7 @@ package dev.piton.mount;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.piton.api.Deadline;
+import dev.piton.api.JobScheduler;
 import dev.piton.api.ObjectSource;
 import dev.piton.api.Want;
 import dev.piton.model.BlobId;
@@ -20,17 +21,17 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
 import java.util.function.BiPredicate;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -107,8 +108,8 @@ final class Prefetcher {
 
   /**
    * Starts to fetch {@code values} in their order, and passes the paths of each batch that has
-   * arrived to {@code listener}. A directory that was fetched lately for an equal {@code scope} is left
-   * out. Returns the thread that queues the batches.
+   * arrived to {@code listener}. A directory that was fetched lately for an equal {@code scope} is
+   * left out. Returns the thread that queues the batches.
    */
   Thread startPathFetch(
       Map<RepositoryPath, TreeValue> values,
@@ -133,6 +134,7 @@ final class Prefetcher {
     Runnable removal = () -> batch.pathHashes.forEach(path -> pendingFetches.remove(path, fetch));
     try {
       executor.execute(() -> {
+        JobScheduler.yieldToSmallJobs();
         fetch.run();
         boolean isLoaded = awaitFetch(fetch);
         removal.run();
@@ -214,7 +216,8 @@ final class Prefetcher {
             List.of(new Want.Walk(covered.getTree(), PathSelection.ALL, Want.Depth.CONTENT)));
         return;
       }
-      TreeValue.Directory value = new TreeValue.Directory(covered.getTree(), 0, covered.sizeBytes());
+      TreeValue.Directory value =
+          new TreeValue.Directory(covered.getTree(), 0, covered.sizeBytes());
       startBatches(
           List.of(new FetchBatch.Item(RepositoryPath.ROOT, covered.path(), value)),
           (_, tree) -> tree.equals(value.id()) || tryClaim(tree),

@@ -15,7 +15,6 @@ import java.util.concurrent.TimeUnit;
  */
 final class ReaderTurns {
   private static final int POLLIN = 1;
-  static final boolean X = Boolean.getBoolean("x.nopoll");
 
   /** Bounds the delay of requests that arrive while the first thread waits for the disk. */
   private static final Duration STANDBY_INTERVAL = Duration.ofMillis(10);
@@ -41,7 +40,7 @@ final class ReaderTurns {
 
   /** Follows each read, and wakes another thread if a further request waits. */
   void shareBacklog() {
-    if (!X && backlog.hasQueuedThreads() && backlog.availablePermits() == 0 && isReadable()) {
+    if (backlog.hasQueuedThreads() && backlog.availablePermits() == 0 && isReadable()) {
       backlog.release();
     }
   }

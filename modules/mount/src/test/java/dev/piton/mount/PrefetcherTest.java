@@ -3,22 +3,28 @@ package dev.piton.mount;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piton.api.FileEdit;
+import dev.piton.api.ObjectSource;
 import dev.piton.api.Want;
 import dev.piton.model.Digest;
 import dev.piton.model.PathHash;
 import dev.piton.model.PathSelection;
 import dev.piton.model.RepositoryPath;
+import dev.piton.model.StoredObject;
 import dev.piton.model.TreeId;
 import dev.piton.model.TreeValue;
+import dev.piton.testing.InMemoryRepository;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class PrefetcherTest {
@@ -37,6 +43,64 @@ class PrefetcherTest {
             null,
             BATCH_BYTES,
             parentId));
+  }
+
+  /** Returns a root of 4 directories, each too large for a batch, with 10 small ones in each. */
+  private static TreeId landLargeDirectories(InMemoryRepository repository) {
+    List<FileEdit> edits = new ArrayList<>();
+    for (int index = 0; index < 40; index++) {
+      edits.add(
+          FileEdit.writeText("d%d/e%d/file".formatted(index / 10, index), "x".repeat(1 << 20)));
+    }
+    return repository.landFiles(edits).root();
+  }
+
+  @Test
+  void largeDirectoryIsDividedAfterOneFetchOfItsTrees() {
+    InMemoryRepository repository = new InMemoryRepository();
+    TreeId root = landLargeDirectories(repository);
+    List<Want> loads = new ArrayList<>();
+    List<String> paths = new ArrayList<>();
+    FetchBatch.splitItems(
+        recordLoads(repository, loads),
+        List.of(
+            new FetchBatch.Item(
+                RepositoryPath.ROOT, PathHash.ROOT, repository.readTree(root).toDirectory(root))),
+        (path, _) -> !path.equals(PathHash.of(RepositoryPath.of("d1"))),
+        batch -> batch.paths.forEach(path -> paths.add(path.toString())));
+
+    assertThat(loads).containsExactly(new Want.Walk(root, PathSelection.ALL, Want.Depth.TREES));
+    assertThat(paths)
+        .hasSize(30)
+        .doesNotHaveDuplicates()
+        .allMatch(path -> path.matches("d[023]/e\\d+"));
+  }
+
+  @Test
+  void listingThatMissesFetchesTheTreesBelowIt() throws IOException {
+    NodeTable nodes = new NodeTable(Arena.ofAuto().allocate(1 << 20, Long.BYTES));
+    List<Want> loads = new ArrayList<>();
+    long nodeId = addDirectory(nodes, "d", Node.ROOT_ID);
+    new Prefetcher(recordLoads(new InMemoryRepository(), loads))
+        .fetchAround(
+            nodes, new FuseRequest(FuseRequest.READDIRPLUS, 1, nodeId, 1, ByteBuffer.allocate(40)));
+
+    assertThat(loads)
+        .containsExactly(new Want.Walk(createTreeId("d"), PathSelection.ALL, Want.Depth.TREES));
+  }
+
+  private static ObjectSource recordLoads(ObjectSource source, List<Want> loads) {
+    return new ObjectSource() {
+      @Override
+      public void fetch(List<Want> wants, Consumer<StoredObject> sink) {
+        source.fetch(wants, sink);
+      }
+
+      @Override
+      public void loadAhead(List<Want> wants) {
+        loads.addAll(wants);
+      }
+    };
   }
 
   @Test

@@ -272,14 +272,16 @@ public final class ObjectCache implements AutoCloseable {
 
   /**
    * Takes the objects of {@code walk} so far. The heap gets those that the disk does not take, and
-   * unless {@code isBulk}, all but blobs. Unless {@code areBlobsHashed}, it hashes those that it gets.
+   * unless {@code isBulk}, all but blobs. Unless {@code areBlobsHashed}, it hashes those that it
+   * gets.
    */
   public void admitWalk(WalkRecorder walk, boolean isBulk, boolean areBlobsHashed) {
     addObjects(walk.getObjects(), log == null ? null : walk.buildRun(log), isBulk, areBlobsHashed);
     walk.clearObjects();
   }
 
-  private void addObjects(List<CachedObject> added, @Nullable Run run, boolean isBulk, boolean areBlobsHashed) {
+  private void addObjects(
+      List<CachedObject> added, @Nullable Run run, boolean isBulk, boolean areBlobsHashed) {
     // A disk that is smaller than the heap would evict first.
     boolean isOnDisk =
         log != null && (run == null || log.appendRun(run)) && diskBytes > memory.getCapacityBytes();

@@ -31,6 +31,7 @@ import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
 import dev.piton.testing.InMemoryRepository;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -45,6 +46,9 @@ import java.util.function.Consumer;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FetchTest {
   private final InMemoryRepository origin = new InMemoryRepository();
@@ -187,23 +191,45 @@ class FetchTest {
     assertThat(host.getStatus().memoryBytes()).isLessThanOrEqualTo(2 << 20);
   }
 
+  /** It damages the next {@code corruptCount} objects that it sends. */
+  private static InMemoryRepository createDamagingOrigin(AtomicInteger corruptCount) {
+    return new InMemoryRepository() {
+      @Override
+      public void fetch(List<Want> wants, Consumer<StoredObject> sink) {
+        super.fetch(
+            wants,
+            object -> {
+              byte[] encoded = object.encoded().clone();
+              encoded[encoded.length - 1] ^= (byte) (corruptCount.getAndDecrement() > 0 ? 1 : 0);
+              sink.accept(new StoredObject(object.id(), encoded));
+            });
+      }
+    };
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 16 << 20})
+  void corruptBlobThatWasLoadedAheadIsNeverDecoded(long diskBytes, @TempDir Path directory) {
+    AtomicInteger corruptCount = new AtomicInteger(1);
+    InMemoryRepository damaging = createDamagingOrigin(corruptCount);
+    StoredObject blob = StoredObject.create(ObjectKind.BLOB, new byte[] {1, 2, 3});
+    damaging.putObjects(InMemoryRepository.ADMIN, List.of(blob));
+    try (HostCache host =
+        HostCache.open(damaging, new CacheOptions(1 << 20, directory, diskBytes))) {
+      host.loadAhead(List.of(new Want.Single(blob.id())));
+      // Only the heap's copy is hashed on arrival, and therefore fetched again.
+      assertThat(corruptCount).hasValue(diskBytes == 0 ? -1 : 0);
+
+      assertThat(host.decodeContent(host.readObject(blob.id()))).containsExactly(1, 2, 3);
+      assertThat(host.readObject(blob.id()).decode()).containsExactly(1, 2, 3);
+      assertThat(corruptCount).hasValue(-1);
+    }
+  }
+
   @Test
   void refetchesACorruptCopyAndNeverServesIt() {
     AtomicInteger corruptCount = new AtomicInteger(1);
-    InMemoryRepository damaging =
-        new InMemoryRepository() {
-          @Override
-          public void fetch(List<Want> wants, Consumer<StoredObject> sink) {
-            super.fetch(
-                wants,
-                object -> {
-                  byte[] encoded = object.encoded().clone();
-                  encoded[encoded.length - 1] ^=
-                      (byte) (corruptCount.getAndDecrement() > 0 ? 1 : 0);
-                  sink.accept(new StoredObject(object.id(), encoded));
-                });
-          }
-        };
+    InMemoryRepository damaging = createDamagingOrigin(corruptCount);
     Want walk = createWalk(damaging.landFiles(FileEdit.writeText("f", "content")), "f");
 
     assertThat(fetchIds(openHost(damaging), walk)).hasSize(3);

@@ -168,6 +168,30 @@ class MountFaultsTest {
   }
 
   @Test
+  void slowHelperIsATransientError() {
+    landBesideHost(Map.of("slow", "text"));
+    job.runScript("piton mount first");
+    // The others are its workers, which may exit at any time.
+    List<ProcessHandle> processes = listHelperProcesses();
+    ProcessHandle helper =
+        processes.stream()
+            .filter(process ->
+                process.parent().filter(parent -> !processes.contains(parent)).isPresent())
+            .findAny()
+            .orElseThrow();
+    Signal.STOP.sendTo(helper);
+    try {
+      assertThat(job.createCommand("piton mount second").run().assertExitCode(4).stderr())
+          .contains("mount helper");
+    } finally {
+      Signal.CONT.sendTo(helper);
+    }
+    assertThat(
+            job.runScript("test ! -e second; piton mount second >&2; cat first/slow second/slow"))
+        .isEqualTo("texttext");
+  }
+
+  @Test
   void helperExitsWithoutHostAndMounts() throws IOException {
     landBesideHost(Map.of("exit", "text"));
     job.runScript("piton mount src");
