@@ -112,13 +112,20 @@ final class GitArchiver implements AutoCloseable {
   void archiveCommits(List<Target> targets, boolean isFirstRun) throws IOException {
     Set<GitId> missingTargets = listMissing(targets.stream().map(Target::id).toList());
     List<Pending> commits = new ArrayList<>();
-    for (Target target : targets) {
-      if (missingTargets.contains(target.id())) {
-        addAncestors(target, isFirstRun, commits);
+    try {
+      for (Target target : targets) {
+        if (missingTargets.contains(target.id())) {
+          addAncestors(target, isFirstRun, commits);
+        }
+        visitedCommits.add(target.id());
       }
-      visitedCommits.add(target.id());
+      archiveBatch(commits);
+    } catch (IOException | RuntimeException e) {
+      // They include objects that did not reach the archive.
+      visitedCommits.clear();
+      presentIds.invalidateAll();
+      throw e;
     }
-    archiveBatch(commits);
   }
 
   /** Returns once the stores have derived main through the tip. */

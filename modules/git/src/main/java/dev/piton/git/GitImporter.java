@@ -34,8 +34,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Appends a Git branch's first-parent history to main, starting after the last imported commit.
  *
- * <p>Three stages overlap: threads convert commits in any order, their objects upload in batches,
- * and the calling thread lands batches of commits in order, each after its objects are durable.
+ * <p>Four stages overlap: threads convert commits in any order, their objects upload in batches,
+ * the calling thread lands batches of commits in order, each after its objects are durable, and the
+ * previous batch is compared with Git.
  */
 public final class GitImporter {
   static final int THREAD_COUNT = Math.min(Runtime.getRuntime().availableProcessors(), 16);
@@ -65,7 +66,7 @@ public final class GitImporter {
   private long sequence;
 
   /** The newest commit that this run has compared with main. */
-  private @Nullable ObjectId verifiedCommit;
+  private volatile @Nullable ObjectId verifiedCommit;
 
   private GitImporter(
       GitSource git, Repository repository, Caller caller, Consumer<ImportProgress> listener) {
@@ -222,31 +223,54 @@ public final class GitImporter {
         verifiedCommit = base;
       }
       LandReconciler reconciler = new LandReconciler(repository, blobs, resumePoint);
-      try (ConversionQueue conversions = new ConversionQueue(converter, commits)) {
-        while (conversions.hasNext()) {
-          List<Conversion> batch = takeBatch(conversions, reconciler);
-          // Only the first commit of a batch needs a check, so those before a conflict have landed.
-          Conversion first = batch.getFirst();
-          if (first.hasSubstitutedFiles() && sequence != resumePoint.tip().sequence()) {
-            return false;
-          }
-          Set<RepositoryPath> appliedPaths =
-              reconciler.reconcileCommit(first.source(), first.overlaps());
-          if (!appliedPaths.isEmpty()) {
-            batch.set(0, converter.convertCommit(first.source().id(), appliedPaths));
-          }
-          uploader.flush();
-          if (!landBatch(batch) || first.hasSubstitutedFiles()) {
-            return false;
-          }
-          verifier.verifyBatch(batch.stream().map(Conversion::source).toList(), sequence);
-          verifiedCommit = batch.getLast().source().id();
+      try (ConversionQueue conversions = new ConversionQueue(converter, commits);
+          BackgroundCheck checks = new BackgroundCheck()) {
+        try {
+          return landCommits(conversions, converter, reconciler, verifier, checks);
+        } catch (PitonException e) {
+          checks.awaitCheck(); // A wrong tree explains a later refusal.
+          throw e;
         }
-        return true;
       }
     } finally {
       git.closeReaders();
     }
+  }
+
+  private boolean landCommits(
+      ConversionQueue conversions,
+      CommitConverter converter,
+      LandReconciler reconciler,
+      ImportVerifier verifier,
+      BackgroundCheck checks)
+      throws IOException, InterruptedException {
+    ResumePoint resumePoint = converter.resumePoint();
+    while (conversions.hasNext()) {
+      List<Conversion> batch = takeBatch(conversions, reconciler);
+      // Only the first commit of a batch needs a check, so those before a conflict have landed.
+      Conversion first = batch.getFirst();
+      if (first.hasSubstitutedFiles() && sequence != resumePoint.tip().sequence()) {
+        checks.awaitCheck();
+        return false;
+      }
+      Set<RepositoryPath> appliedPaths =
+          reconciler.reconcileCommit(first.source(), first.overlaps());
+      if (!appliedPaths.isEmpty()) {
+        batch.set(0, converter.convertCommit(first.source().id(), appliedPaths));
+      }
+      converter.uploader().flush();
+      if (!landBatch(batch) || first.hasSubstitutedFiles()) {
+        checks.awaitCheck();
+        return false;
+      }
+      long lastSequence = sequence;
+      checks.startCheck(() -> {
+        verifier.verifyBatch(batch.stream().map(Conversion::source).toList(), lastSequence);
+        verifiedCommit = batch.getLast().source().id();
+      });
+    }
+    checks.awaitCheck();
+    return true;
   }
 
   /** Waits for the next commit, and takes those behind it that are ready and fit. */

@@ -31,12 +31,15 @@ record ImportVerifier(
   /** Each commit is compared with its parent alone, so the groups of a batch are independent. */
   private static final int GROUP_COMMIT_COUNT = 32;
 
+  /** One batch lands while the previous one is checked. */
+  private static final int UNCHECKED_BATCH_COUNT = 2;
+
   /**
    * Checks main's tip against {@code base}, on which the import continues.
    *
-   * <p>The previous run may have ended before it had checked its last batch, or because of that
-   * check. So this covers as many commits as a batch can have, and everything if that run saw other
-   * replace refs or was of a release that did not check.
+   * <p>The previous run may have ended before it had checked its last two batches, or because of
+   * that check. So this covers as many commits as they can have, and everything if that run saw
+   * other replace refs or was of a release that did not check.
    */
   void verifyResumption(ObjectId base) throws IOException {
     Pair verifiedRoot =
@@ -85,20 +88,30 @@ record ImportVerifier(
     }
   }
 
-  /** Returns a root from before the last batch, or the oldest one that a shallow clone has. */
+  /**
+   * Returns a root from before the last two batches, or the oldest one that a shallow clone has.
+   */
   private Pair findVerifiedRoot() throws IOException {
     Pair root = Pair.EMPTY;
     ObjectId id = ObjectId.fromString(requireNonNull(resumePoint.lastCommit()).hex());
     int commitCount = 0;
     long fileCount = 0;
+    int batchCount = 1;
     for (Changesets.Header header :
-        readHeaders(resumePoint.lastImportedSequence(), GitImporter.MAX_BATCH_COMMIT_COUNT + 1)) {
+        readHeaders(
+            resumePoint.lastImportedSequence(),
+            UNCHECKED_BATCH_COUNT * GitImporter.MAX_BATCH_COMMIT_COUNT + 1)) {
 
       Changeset changeset = header.changeset();
       root = new Pair(git.readTreeId(id), changeset.root());
       fileCount += changeset.files().getFileCount();
-      if (changeset.description().gitCommit() == null
-          || (++commitCount > 1 && fileCount > GitImporter.MAX_BATCH_FILE_COUNT)) {
+      if (++commitCount > GitImporter.MAX_BATCH_COMMIT_COUNT
+          || (commitCount > 1 && fileCount > GitImporter.MAX_BATCH_FILE_COUNT)) {
+        batchCount++; // No batch has both this commit and the later ones that were counted.
+        commitCount = 1;
+        fileCount = changeset.files().getFileCount();
+      }
+      if (changeset.description().gitCommit() == null || batchCount > UNCHECKED_BATCH_COUNT) {
         return root;
       }
       if (changeset.getLandedSequence() == 1

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Caller;
 import dev.piton.api.GitObject;
-import dev.piton.api.ImportedCommit;
 import dev.piton.api.LandRequest;
 import dev.piton.api.Ref;
 import dev.piton.api.RefName;
@@ -27,10 +26,14 @@ import dev.piton.query.read.LogEntries.Header;
 import dev.piton.query.read.OffMainHistory;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -62,6 +65,8 @@ final class RefImporter {
 
   /** The changeset of each commit that was looked up or imported; empty if it has none. */
   private final Map<ObjectId, Optional<ChangesetId>> changesets = new HashMap<>();
+
+  private final Set<ObjectId> unarchivedCommits = new HashSet<>();
 
   /** Main has the original commits through {@code originalSequence}, and no land among them. */
   RefImporter(
@@ -99,21 +104,77 @@ final class RefImporter {
         advanceBranch(ref, branch.tip());
       }
     }
+    importLongestHistories(tags, refs.keySet());
     for (Map.Entry<String, ObjectId> tag : tags.entrySet()) {
-      try {
-        RefName name = RefName.ofTag(tag.getKey());
-        importTag(name, tag.getValue(), refs.get(name));
-      } catch (PitonException e) {
-        if (e.getCode().isTransient()
-            || e.getCode() == ErrorCode.FORBIDDEN
-            || e.getCode() == ErrorCode.UNAUTHENTICATED) {
-          throw e;
-        }
-        omissions.addCount(Omission.TAGS, 1);
-      } catch (MissingObjectException | IncorrectObjectTypeException | LargeObjectException _) {
+      if (!runForTag(
+          () -> {
+            RefName name = RefName.ofTag(tag.getKey());
+            importTag(name, tag.getValue(), refs.get(name));
+          })) {
         omissions.addCount(Omission.TAGS, 1);
       }
     }
+  }
+
+  /** A part of a tag's import. */
+  @FunctionalInterface
+  private interface TagStep {
+    void runStep() throws IOException;
+  }
+
+  /** Returns false if the tag cannot be imported. */
+  private static boolean runForTag(TagStep step) throws IOException {
+    try {
+      step.runStep();
+      return true;
+    } catch (PitonException e) {
+      if (e.getCode().isTransient()
+          || e.getCode() == ErrorCode.FORBIDDEN
+          || e.getCode() == ErrorCode.UNAUTHENTICATED) {
+        throw e;
+      }
+      return false;
+    } catch (MissingObjectException | IncorrectObjectTypeException | LargeObjectException _) {
+      return false;
+    }
+  }
+
+  /**
+   * The last tag of a release branch brings the commits of all its earlier tags in full batches. A
+   * failure here recurs, and is counted, in the import of each tag that it concerns.
+   */
+  private void importLongestHistories(SortedMap<String, ObjectId> tags, Set<RefName> existingNames)
+      throws IOException {
+    Map<ObjectId, Integer> lengths = new LinkedHashMap<>();
+    for (Map.Entry<String, ObjectId> tag : tags.entrySet()) {
+      runForTag(() -> {
+        if (!existingNames.contains(RefName.ofTag(tag.getKey()))) {
+          ObjectId commit = getTarget(tag.getValue(), readAnnotation(tag.getValue()));
+          lengths.put(commit, listNewCommits(commit).commits().size());
+        }
+      });
+    }
+    List<ObjectId> tips =
+        lengths.keySet().stream().sorted(Comparator.comparing(lengths::get).reversed()).toList();
+    for (ObjectId tip : tips) {
+      runForTag(() -> storeHistory(tip));
+    }
+    for (ObjectId tip : tips) {
+      runForTag(() -> archiveHistory(tip));
+    }
+  }
+
+  private byte[] readAnnotation(ObjectId id) throws IOException {
+    ObjectLoader object = git.openOriginal(id);
+    return object.getType() == Constants.OBJ_TAG
+        ? object.getCachedBytes(RefService.MAX_ANNOTATION_BYTES)
+        : new byte[0];
+  }
+
+  private static ObjectId getTarget(ObjectId id, byte[] annotation) {
+    return annotation.length == 0
+        ? id
+        : ObjectId.fromRaw(GitTag.parse(annotation).commit().toBytes());
   }
 
   /** A remote-tracking branch is imported without the name of its remote. */
@@ -127,13 +188,8 @@ final class RefImporter {
         && existing.annotation().id().toString().equals(id.name())) {
       return;
     }
-    ObjectLoader object = git.openOriginal(id);
-    byte[] annotation =
-        object.getType() == Constants.OBJ_TAG
-            ? object.getCachedBytes(RefService.MAX_ANNOTATION_BYTES)
-            : new byte[0];
-    ObjectId commit =
-        annotation.length == 0 ? id : ObjectId.fromRaw(GitTag.parse(annotation).commit().toBytes());
+    byte[] annotation = readAnnotation(id);
+    ObjectId commit = getTarget(id, annotation);
     if (existing != null) {
       if (!commit.equals(findCommit(readChangeset(existing.changeset())))) {
         throw new PitonException(ErrorCode.CONFLICT, name.describe() + " has moved");
@@ -154,6 +210,46 @@ final class RefImporter {
 
   /** Returns the changeset of {@code tip}, and first imports what is missing of its history. */
   private ChangesetId importCommit(ObjectId tip) throws IOException {
+    ChangesetId changeset = storeHistory(tip);
+    archiveHistory(tip);
+    return changeset;
+  }
+
+  private ChangesetId storeHistory(ObjectId tip) throws IOException {
+    NewCommits history = listNewCommits(tip);
+    return importCommits(history.base(), history.commits(), null);
+  }
+
+  /**
+   * Every commit that a ref reaches must be in the archive before a Git client lists the ref. Once
+   * its changeset is stored, the archive needs no copy of its trees.
+   */
+  private void archiveHistory(ObjectId tip) throws IOException {
+    List<ObjectId> commits = new ArrayList<>();
+    for (ObjectId id = tip;
+        id != null && unarchivedCommits.contains(id);
+        id = readFirstParent(id)) {
+      commits.add(id);
+    }
+    archiveCommits(commits.reversed());
+    commits.forEach(unarchivedCommits::remove);
+  }
+
+  private void archiveCommits(List<ObjectId> commits) throws IOException {
+    if (!commits.isEmpty()) {
+      archiver.archiveCommits(
+          commits.stream()
+              .map(commit ->
+                  new GitArchiver.Target(GitId.parse(commit.name()), GitObject.Commit.OFF_MAIN))
+              .toList(),
+          false);
+    }
+  }
+
+  /** The first parents that have no changeset yet, oldest first, and the changeset before them. */
+  private record NewCommits(ChangesetId base, List<ObjectId> commits) {}
+
+  private NewCommits listNewCommits(ObjectId tip) throws IOException {
     List<ObjectId> commits = new ArrayList<>();
     for (ObjectId id = tip; id != null; id = readFirstParent(id)) {
       if (!changesets.containsKey(id)) {
@@ -161,13 +257,13 @@ final class RefImporter {
       }
       ChangesetId base = requireNonNull(changesets.get(id)).orElse(null);
       if (base != null) {
-        return importCommits(base, commits.reversed(), null);
+        return new NewCommits(base, commits.reversed());
       }
       commits.add(id);
       Limits.checkLimit(
           "commit count off main of " + tip.name(), commits.size(), Limits.MAX_BRANCH_LENGTH);
     }
-    return importCommits(Changeset.GENESIS_ID, commits.reversed(), null);
+    return new NewCommits(Changeset.GENESIS_ID, commits.reversed());
   }
 
   private void advanceBranch(Ref branch, ObjectId tip) throws IOException {
@@ -214,13 +310,9 @@ final class RefImporter {
           "commit %s leaves main after its first land, so its files would include that land"
               .formatted(commits.getFirst().name()));
     }
-    // Every commit that a ref reaches must be in the archive before a Git client lists the ref.
-    archiver.archiveCommits(
-        commits.stream()
-            .map(commit ->
-                new GitArchiver.Target(GitId.parse(commit.name()), GitObject.Commit.OFF_MAIN))
-            .toList(),
-        false);
+    if (branch != null) {
+      archiveCommits(commits); // Each batch moves the branch.
+    }
     ResumePoint start = ResumePoint.read(repository, Tip.GENESIS);
     try (ObjectUploader uploader = new ObjectUploader(repository, caller);
         ExecutorService fileExecutor = Executors.newFixedThreadPool(GitImporter.THREAD_COUNT)) {
@@ -245,11 +337,21 @@ final class RefImporter {
               new UnverifiedPaths(start.landedPaths(), git.getLongNames()),
               fileExecutor);
       ChangesetId top = base;
-      try (ConversionQueue conversions = new ConversionQueue(converter, commits)) {
-        while (conversions.hasNext()) {
-          List<Conversion> batch = convertBatch(conversions);
-          uploader.flush();
-          top = storeBatch(top, batch, verifier, branch);
+      try (ConversionQueue conversions = new ConversionQueue(converter, commits);
+          BackgroundCheck checks = new BackgroundCheck()) {
+        try {
+          while (conversions.hasNext()) {
+            List<Conversion> batch = convertBatch(conversions);
+            uploader.flush();
+            RefService.Import request =
+                new RefService.Import(top, batch.stream().map(Conversion::commit).toList(), null);
+            List<ChangesetId> ids =
+                Retries.sendRequest(() -> RefService.IMPORT.call(repository, caller, request));
+            checks.startCheck(() -> acceptBatch(request, batch, ids, verifier, branch));
+            top = ids.getLast();
+          }
+        } finally {
+          checks.awaitCheck();
         }
       }
       return top;
@@ -280,14 +382,14 @@ final class RefImporter {
   }
 
   /** A branch moves only to changesets whose trees have been compared with their commits'. */
-  private ChangesetId storeBatch(
-      ChangesetId base, List<Conversion> batch, ImportVerifier verifier, @Nullable String branch)
+  private void acceptBatch(
+      RefService.Import request,
+      List<Conversion> batch,
+      List<ChangesetId> ids,
+      ImportVerifier verifier,
+      @Nullable String branch)
       throws IOException {
-    List<ImportedCommit> commits = batch.stream().map(Conversion::commit).toList();
-    List<ChangesetId> ids =
-        Retries.sendRequest(() ->
-            RefService.IMPORT.call(repository, caller, new RefService.Import(base, commits, null)));
-    List<TreeId> roots = new ArrayList<>(List.of(readChangeset(base).root()));
+    List<TreeId> roots = new ArrayList<>(List.of(readChangeset(request.base()).root()));
     Map<Object, TreeId> rootsById = new HashMap<>();
     for (StoredObject object : Retries.sendRequest(() -> repository.readObjects(ids))) {
       rootsById.put(object.id(), Changeset.decode(object).root());
@@ -296,12 +398,17 @@ final class RefImporter {
     verifier.verifyCommits(batch.stream().map(Conversion::source).toList(), roots);
     if (branch != null) {
       Retries.sendRequest(() ->
-          RefService.IMPORT.call(repository, caller, new RefService.Import(base, commits, branch)));
+          RefService.IMPORT.call(
+              repository,
+              caller,
+              new RefService.Import(request.base(), request.commits(), branch)));
     }
     for (int index = 0; index < ids.size(); index++) {
       changesets.put(batch.get(index).source().id(), Optional.of(ids.get(index)));
+      if (branch == null) {
+        unarchivedCommits.add(batch.get(index).source().id());
+      }
     }
-    return ids.getLast();
   }
 
   /** Looks up {@code top} and its first parents concurrently, at most {@code maxCount} commits. */

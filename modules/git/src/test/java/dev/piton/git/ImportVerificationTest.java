@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -128,6 +129,30 @@ class ImportVerificationTest extends GitFixture {
     assertThatThrownBy(() -> importMain(faulty))
         .hasMessageContainingAll(git.runGit("rev-parse", "main^"), "[\"d/400\", \"d/77\"]");
     assertThatThrownBy(this::importMain).hasMessageContaining("[\"d/400\", \"d/77\"]");
+  }
+
+  @Test
+  void resumedImportChecksTheBatchBeforeTheLastOneToo() throws Exception {
+    git.addCommits(formatFile("a", "1"));
+    git.addCommits(
+        Collections.nCopies(GitImporter.MAX_BATCH_COMMIT_COUNT + 1, "").toArray(String[]::new));
+    List<ImportedCommit> commits = new ArrayList<>();
+    InMemoryRepository target = repository;
+    repository = new InMemoryRepository();
+    importMain(
+        rewriteImports(commit -> {
+          commits.add(dropFiles(commit.description()));
+          return commit;
+        }));
+    repository = target;
+    for (ImportedCommit commit : commits) {
+      repository.land(
+          InMemoryRepository.ADMIN,
+          new LandRequest.OfImport(
+              UUID.randomUUID().toString(), repository.readMain().changeset(), List.of(commit)));
+    }
+
+    assertThatThrownBy(this::importMain).hasMessageContaining("including [\"a\"]");
   }
 
   @Test

@@ -242,9 +242,12 @@ public final class ReplicaGitIndex implements GitIndex {
 
   private Optional<List<GitId>> listMissing(GitArchive.Query query) {
     replica.awaitWrites();
-    if (!replica.awaitTrees(query.throughSequence(), Deadline.after(POLL_TIMEOUT))) {
+    Deadline deadline = Deadline.after(POLL_TIMEOUT);
+    if (!replica.awaitTrees(query.throughSequence(), deadline)) {
       return Optional.empty();
     }
+    // After a timeout, the import archives trees that the changesets off main would have given.
+    replica.awaitDrafts(deadline);
     GitRecords records = replica.openRecords();
     return Optional.of(
         query.ids().stream()
