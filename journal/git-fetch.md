@@ -13,7 +13,7 @@ Figures are from a 32-core machine that others shared, at a load average of 60 t
 | Id lists and commits as service calls, cached in memory with one load for each key | Chosen. Trees and blobs are ordinary objects. The price: a restarted cache needs the stores for its first Git fetch |
 
 60 concurrent clones of a hint at a new tip sent 21 requests to the store, and 60 checkouts 5. The clones start over a longer time, so probably fewer share a read of main; the requests were not broken down.
-With a read of the refs in each listing, they were 70 to 81 against 9 to 21. Those reads have since been paced to one in 10 ms, which was not measured.
+With a read of the refs in each listing, they were 70 to 81 against 9 to 21. [Later counts](#stampedes) have those reads paced.
 
 The first walk asked for id lists level by level, which costs a far region one round trip each. A thread that warms them at each tip was rejected on paper: at 50
 lands a second it is always a round trip behind the tip that a reader has just learned. `PathTrees` instead finds the trees from local objects and asks once,
@@ -120,3 +120,34 @@ The plain URL sends every tree. Each fetch parsed and formatted them all again, 
 
 The request then took 3.0 to 3.6 s at a load average of 200, and 48 s on a cold cache. On 300,000 files the server's CPU fell from 0.30 of Git's to 0.094.
 A depth-1 clone of all 3 million files has a plan of 345 MB, which heaps of 1 GiB refuse.
+
+## Cold clones
+
+A cold clone was one chain of requests, so each tier worked while the others waited. Trees and id lists are now read in up to four slices, once a fetch has loaded 1,000 trees, in batches that grow with the heap.
+Four batches of blob versions are fetched and encoded at once. Versions of a wide directory share the entries of their shards; before, a root of 3,000 entries filled a batch with one commit, and was built and hashed twice.
+
+An idle machine of 32 cores, new JVMs without AOT caches, sealed history, and a bare clone from a region cache. Seconds, in three alternating runs; the third pair waited for the hypervisor. Each run had 110 s in all, so some cells have fewer. Git is `file://`. The changes were not timed apart.
+
+| Repository | Cold, before | After | Warm, before | After | Git |
+|---|---|---|---|---|---|
+| 3,000 root entries, 8,400 commits | 63, 56, 75 | 18, 19, 23 | 12.5, 10.8, 12.1 | 5.8, 6.2, 6.8 | 3.4 to 5.3 |
+| 576,000 files in 116,000 trees, blobless at depth 1 | 5.6, 6.8 | 4.0, 3.9, 5.0 | 0.67, 0.72 | 0.73, 0.81, 0.92 | 1.2 to 1.7 |
+| 5,000 commits of three 33 KB files | Not reached | 12.1, 11.1 | | 1.8, 1.7 | 1.3, 1.4 |
+
+The warm blobless clone is about a tenth slower; the cause is unknown. Django showed no gain on a saturated machine: 179 s at a load average of 130, and 190 s at 140 to 216, with 21 more tags and 14,800 store requests against 9,400.
+
+What stands in the way: Django's history is 5 GB of content for a pack of 300 MB. The store decodes each version from its pack and compresses it again, which is half of its 100 s of CPU, and each cache decompresses and hashes it.
+Git copies its deltas. Only moving sealed frames between tiers, or keeping the Git pack of a sealed range, would close that. Warming the tip's Git trees in each region at its start was not built: it takes 220 MB also where nobody uses Git.
+
+## Stampedes
+
+60 concurrent clients on one host at a new tip, on that idle machine. Requests at the store, in four runs:
+
+| Client | Reads of main | Lookups of refs and ids | All |
+|---|---|---|---|
+| `piton checkout` | 7 to 14 | 0 | 9 to 16 |
+| A view | 12 to 34 | 1 | 13 to 42 |
+| A hint | 17 to 36 | 8 to 24 | 25 to 65 |
+
+The checkouts mostly ended within 170 ms, and the clones took 190 to 1,130 ms, so fewer shared a read of main. The rest is the read of the refs, at most 100 a second from a cache whatever the number of clients.
+Removing it needs the refs' version in each read of main, a change of that protocol which was not made.

@@ -69,8 +69,45 @@ Two baseline runs were disturbed. Against the other one, the rate is 13 to 20% l
 
 `show` must work from the caches in an outage, so it waits 3 s for the id, and then 0.25 s for as long as lookups fail.
 
+## Imports
+
+Django's ids took twice as long as its lands. The guess was the reads of trees; the profile had more than half of the thread in blobs, each decompressed twice.
+
+| Change | Reason |
+|---|---|
+| A store returns a blob's content, or a tree, from the read that verifies it | It decompressed and dropped the result, and hashed a tree twice |
+| The blobs of imported commits are hashed on the pool, and their trees in groups of 32 commits | A tree's id depends on its content alone. Each group starts from the last recorded root, so it repeats only the directories that earlier groups change |
+| A derivation keeps its last 8,192 entries | The base of a tree is usually the tree that it has just finished |
+
+| Django, one run each | CPU of the serial thread | Of all derivation threads | Lag |
+|---|---|---|---|
+| Before, at a load average of 140 to 200 | 56 s | At least 56 s | Not recorded; 50 s at the end of an earlier run |
+| After, at 70 to 140, with 21 more tags | 1.8 s | 37 s | At most 1,024 commits, or two batches, at 900 commits a second |
+
+The changes were not timed apart. The rest of that import's 174 s, after main's 36 s, was the archive and the tags.
+
+## Drafts and pushes
+
+Above 2,500 drafts a second a push was refused, since it had to prove that no draft has its commits. It does not need that: a derived commit has a trailer, which names
+its changeset, and an imported one is in the archive. A push now waits for the drafts only if it finds no base without them. Drafts also have their own thread, and use the pool. Their new rate was not measured.
+
+Nor was the lag of five saturated stores of 8 cores reproduced. One unverified cause: 4,000 writers touch 96,000 entries, and the editor of a 1 GiB heap starts again at 84,000.
+
+## Size
+
+The id lists were most of the column: 20 bytes for each entry of each version of a directory, which no compression finds under random keys.
+
+| Option | Verdict |
+|---|---|
+| Each list as a difference from a full one | By calculation about the square root of 2n ids for n entries, still more than the tree takes in a pack |
+| Chains of differences | Two threads that derive a change and its revert could write a cycle |
+| No lists | A cold clone of the tip would need one read for each file |
+| Sealing deletes a tree's list, and a request rebuilds it without a write | Chosen. The versions in one request share their entries' lookups |
+
+With Django's tags the column fell from 200 to 76 MB, and the database from 558 to 428 MB: 1.46 times Git's pack of 294 MB. Main alone was not measured again. A cold full clone took 104 s of the
+store's CPU against 98 s, in single runs. What remains is the two-way map; keys of 20 bytes and values without their own id might save a fifth of it.
+
 ## Open
 
 - [A later entry](write-rate.md) settles the rate, and has stores compare their ids. `piton verify` checks the archive's blobs, but does not derive the column again.
 - Two blobs with one SHA-1 are not detected. Git's own collision check should reject either in a pack; that was not tried.
-- Derivation decompresses each blob twice, since the store's read verifies it and drops the result: about a quarter of its time.

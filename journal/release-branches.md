@@ -10,7 +10,7 @@ Git clients and release engineers need names, and main had to stay the one linea
 | A stack of drafts that a name points to | Nearly free, but a draft has a state, can be abandoned, and lands on main with everything above it |
 | No sequence, like a draft, with its position in the extensions | Chosen. Trees, blobs, the collector, `verify`, backups and Git ids handle it as a staged draft. The format of changesets is unchanged |
 
-The price is that a log, a merge and the conflict rule read the branch's headers instead of an index, hence the limit of 1,000.
+The price is that a log, a merge and the conflict rule read the branch's headers instead of an index, hence a limit. It was 1,000, which left out 21 of Django's tags, up to 1,362 commits from main. It is 5,000: a read charges 8 KiB a header, and 10,000 would exceed a default host's 64 MiB.
 A stack is read with one round trip for each draft, which for 1,000 changesets at 80 ms would be 80 s. So each changeset records its
 ancestors at distances 1, 2, 4 and so on, at most 640 bytes: 10 round trips read a whole branch, and 10 local reads decide ancestry. A service
 that lists a branch would take 2 round trips, but not work from a cache in an outage.
@@ -35,10 +35,10 @@ No name is ever deleted, which is what makes that difference complete and a cach
 Many real tags are off main's first-parent line, on maintenance branches. Their commits become changesets that name no branch, so equal commits give equal
 changesets, and tags and branches share them without any state. One commit can then have a changeset off main and be merged into main, or later be imported onto it.
 The first would have broken `git fetch --unshallow`, because the negotiation needs the sequence that merged a shallow commit; such a commit carries both. In the second
-case main's changeset takes precedence in the stores. A cache that has served the commit earlier may still resolve `git:COMMIT` to the other, which has the same files.
+case main's changeset takes precedence in the stores. A cache that had served the commit earlier still resolved `git:COMMIT` to the other; it now asks upstream for such a commit, and so fails in an outage.
 
 Django has 528 tags, and 18,071 commits that only they reach. With three requests for each commit, its first two branches took about 30 commits a second on 3 stores.
-With batched and concurrent lookups, all refs took 2 minutes on one store, at a load average of 80 to 110; main took 100 s. The 21 tags beyond the limit of a branch were left out.
+With batched and concurrent lookups, all refs took 2 minutes on one store, at a load average of 80 to 110; main took 100 s. With the limit of 5,000, a clone has all 528 tags and the source's 571,929 objects.
 
 ## Negotiation
 
