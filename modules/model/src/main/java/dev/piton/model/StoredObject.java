@@ -57,7 +57,20 @@ public record StoredObject(ObjectId id, byte[] encoded) {
   /** As {@link #decode()}, into {@link #getSizeBytes} of {@code output}. */
   public void decode(byte[] output, int offset) {
     decodeVerified(output, offset);
-    if (!Digest.compute(output, offset, getSizeBytes()).equals(id.digest())) {
+    checkDigest(output, offset);
+  }
+
+  /** As {@link #decode()}, without a copy of content that is not compressed. */
+  public void verifyContent() {
+    if (encoded[0] == CODEC_NONE && encoded.length - HEADER_BYTES == getSizeBytes()) {
+      checkDigest(encoded, HEADER_BYTES);
+    } else {
+      decode();
+    }
+  }
+
+  private void checkDigest(byte[] content, int offset) {
+    if (!Digest.compute(content, offset, getSizeBytes()).equals(id.digest())) {
       throw new CorruptDataException("the content of " + id.describe() + " does not match its id");
     }
   }

@@ -14,7 +14,7 @@ import dev.piton.search.CacheAccelerator;
 import dev.piton.search.ForwardingSearches;
 import dev.piton.search.SearchNode;
 import dev.piton.search.index.ContentReader;
-import dev.piton.server.admission.TimeSlices;
+import dev.piton.server.admission.SpareTime;
 import dev.piton.server.observability.Meters;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +44,7 @@ final class CacheSearches implements AutoCloseable {
 
     @Override
     public Runnable createPacer() {
-      return new TimeSlices()::yieldIfDue;
+      return new SpareTime()::yieldIfDue;
     }
   }
 

@@ -28,8 +28,10 @@ import org.jspecify.annotations.Nullable;
  * parallel streams. One thread runs it; the getters are thread-safe.
  */
 final class TipLoad {
-  /** Each verifies about 200 MB/s, and covers the others' waits for a round trip. */
-  static final int STREAM_COUNT = 6;
+  /**
+   * Each has a connection, which carries 35 MB/s across 80 ms with the default buffers of Linux.
+   */
+  static final int STREAM_COUNT = 8;
 
   /** The uncompressed size of one stream's request. */
   private static final long MAX_BATCH_BYTES = 128 << 20;

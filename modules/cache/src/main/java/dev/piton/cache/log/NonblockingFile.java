@@ -22,6 +22,8 @@ final class NonblockingFile {
   private static final long O_CLOEXEC = 0x80000;
   private static final long PROT_NONE = 0;
   private static final long MAP_SHARED = 1;
+  private static final long TMPFS_MAGIC = 0x01021994;
+  private static final int STATFS_BYTES = 120;
 
   /** Exceeds a segment with its last run. It takes only addresses. */
   private static final long MAPPING_BYTES = 512 << 20;
@@ -42,6 +44,7 @@ final class NonblockingFile {
   final long directDescriptor;
 
   private final long descriptor;
+  private final long readFlags;
 
   /** For {@code mincore}, or -1. It is never accessed, so no page fault can wait for the disk. */
   private final long mappingAddress;
@@ -53,6 +56,10 @@ final class NonblockingFile {
       descriptor = callKernel(SystemCalls.OPENAT, AT_FDCWD, name, O_CLOEXEC, 0, 0, 0);
       directDescriptor =
           callKernel(SystemCalls.OPENAT, AT_FDCWD, name, O_CLOEXEC | SystemCalls.O_DIRECT, 0, 0, 0);
+      // The first word of struct statfs is the type. A tmpfs refuses the flag, and has no device.
+      MemorySegment status = arena.allocate(STATFS_BYTES, Long.BYTES);
+      callKernel(SystemCalls.FSTATFS, descriptor, status.address(), 0, 0, 0, 0);
+      readFlags = status.get(JAVA_LONG, 0) == TMPFS_MAGIC ? 0 : SystemCalls.RWF_NOWAIT;
     }
     mappingAddress =
         callKernel(SystemCalls.MMAP, 0, MAPPING_BYTES, PROT_NONE, MAP_SHARED, descriptor, 0);
@@ -89,13 +96,7 @@ final class NonblockingFile {
         buffer.set(JAVA_LONG, Long.BYTES, count);
         long readCount =
             callKernel(
-                SystemCalls.PREADV2,
-                descriptor,
-                buffer.address(),
-                1,
-                offset + start,
-                0,
-                SystemCalls.RWF_NOWAIT);
+                SystemCalls.PREADV2, descriptor, buffer.address(), 1, offset + start, 0, readFlags);
         if (readCount != count) {
           return false;
         }

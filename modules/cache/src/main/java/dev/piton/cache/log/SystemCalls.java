@@ -13,6 +13,7 @@ final class SystemCalls {
   static final long CLOSE = IS_ARM ? 57 : 3;
   static final long PREADV2 = IS_ARM ? 286 : 327;
   static final long FADVISE = IS_ARM ? 223 : 221;
+  static final long FSTATFS = IS_ARM ? 44 : 138;
   static final long MMAP = IS_ARM ? 222 : 9;
   static final long MUNMAP = IS_ARM ? 215 : 11;
   static final long MINCORE = IS_ARM ? 232 : 27;

@@ -24,7 +24,7 @@ public record CachedObject(StoredObject object, @Nullable Tree tree) {
     if (object.id() instanceof TreeId) {
       return new CachedObject(object, Tree.decode(object));
     }
-    object.decode();
+    object.verifyContent();
     return new CachedObject(object, null);
   }
 

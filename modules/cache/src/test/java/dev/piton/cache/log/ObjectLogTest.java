@@ -2,6 +2,7 @@ package dev.piton.cache.log;
 
 import static dev.piton.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.piton.io.FileOperations;
 import dev.piton.model.BlobId;
@@ -213,6 +214,20 @@ class ObjectLogTest {
       assertThat(objects).allMatch(object -> log.findSize(LogKey.ofObject(object.id())) > 0);
     }
     FileOperations.deleteRecursively(directory);
+  }
+
+  @Test
+  void readOfATmpfsNeedsNoHandOff() throws IOException {
+    Path parent = Path.of("/dev/shm");
+    assumeTrue(Files.isWritable(parent) && Files.getFileStore(parent).type().equals("tmpfs"));
+    Path path = Files.write(Files.createTempFile(parent, "object-log", ""), new byte[] {1, 2, 3});
+    NonblockingFile file = new NonblockingFile(path);
+    Files.delete(path);
+    byte[] output = new byte[2];
+
+    assertThat(file.tryRead(1, 2, output, 0)).isTrue();
+    assertThat(output).containsExactly(2, 3);
+    file.close();
   }
 
   @Test

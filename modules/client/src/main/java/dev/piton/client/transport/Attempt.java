@@ -75,12 +75,9 @@ public final class Attempt extends InputStream {
       Duration writeTimeout,
       Queue<Attempt> completions)
       throws InterruptedException {
+    ConnectionPool pool = endpoint.acquirePool(call.kind());
     Attempt attempt =
-        new Attempt(
-            endpoint,
-            endpoint.getPool(call.kind().trafficClass),
-            endpoint.createRequest(call, timeout),
-            call.kind());
+        new Attempt(endpoint, pool, endpoint.createRequest(pool, call, timeout), call.kind());
     if (call.bodyStream() == null) {
       attempt.sendRequest(completions);
     } else {
@@ -127,6 +124,7 @@ public final class Attempt extends InputStream {
           connectedOrFailed.countDown();
           contentSignal.release();
           endRequest.run();
+          endpoint.releasePool(kind, pool);
         });
   }
 

@@ -30,6 +30,7 @@ public final class ConnectionPool {
 
   private final AtomicBoolean isCheckingStall = new AtomicBoolean();
   private final HttpClient client;
+  private final Call.TrafficClass trafficClass;
   private final Function<String, Request> requestFactory;
   private long generationCount;
   private volatile PoolTag currentTag = new PoolTag(this, 0);
@@ -40,7 +41,9 @@ public final class ConnectionPool {
   private long lastReconnectNanos = resetNanos;
 
   /** {@code requestFactory} takes the path and the encoded query. */
-  ConnectionPool(HttpClient client, Function<String, Request> requestFactory) {
+  ConnectionPool(
+      HttpClient client, Call.TrafficClass trafficClass, Function<String, Request> requestFactory) {
+    this.trafficClass = trafficClass;
     this.client = client;
     this.requestFactory = requestFactory;
   }
@@ -109,6 +112,11 @@ public final class ConnectionPool {
     if (destination.getOrigin().getTag() instanceof PoolTag tag) {
       tag.pool().lastHandshakeNanos = System.nanoTime();
     }
+  }
+
+  static boolean isBulk(Destination destination) {
+    return destination.getOrigin().getTag() instanceof PoolTag tag
+        && tag.pool().trafficClass == Call.TrafficClass.BULK;
   }
 
   /** Returns the time since the node last sent part of a response here. */

@@ -15,8 +15,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.eclipse.jetty.client.BytesRequestContent;
 import org.eclipse.jetty.client.HttpClient;
 import org.eclipse.jetty.client.Request;
@@ -47,6 +49,9 @@ public final class Endpoint {
   /** The ids must fit in the headers beside the longest token. The oldest are revoked first. */
   private static final int MAX_KEY_ID_COUNT = 16;
 
+  /** One for each stream of a cache's load of the tip. */
+  private static final int PRELOAD_CONNECTION_COUNT = 8;
+
   private static final Pattern EPOCH_MILLIS = Pattern.compile("[0-9]{1,15}");
 
   /**
@@ -66,6 +71,8 @@ public final class Endpoint {
   private final HttpClient client;
   private final Map<Call.TrafficClass, ConnectionPool> pools =
       new EnumMap<>(Call.TrafficClass.class);
+  private final StripedPools preloadPools;
+  private final List<ConnectionPool> allPools;
 
   /**
    * The traffic classes that jobs wait on, other than {@code CONTROL}, which carries the health
@@ -92,16 +99,23 @@ public final class Endpoint {
     Path socket = isUnix ? Path.of(url.substring(unixPrefix.length())) : null;
     Transport transport = socket != null ? new Transport.TCPUnix(socket) : Transport.TCP_IP;
     this.client = clients.getClient(origin.getScheme().equalsIgnoreCase("https"));
+    Function<String, Request> requestFactory =
+        target ->
+            addHostToken(
+                trackRevocations(client.newRequest(origin).transport(transport).path(target)));
     for (Call.TrafficClass trafficClass : Call.TrafficClass.values()) {
-      pools.put(
-          trafficClass,
-          new ConnectionPool(
-              client,
-              target ->
-                  addHostToken(
-                      trackRevocations(
-                          client.newRequest(origin).transport(transport).path(target)))));
+      pools.put(trafficClass, new ConnectionPool(client, trafficClass, requestFactory));
     }
+    preloadPools =
+        new StripedPools(
+            Stream.concat(
+                    Stream.of(getPool(Call.TrafficClass.BULK)),
+                    Stream.generate(
+                        () -> new ConnectionPool(client, Call.TrafficClass.BULK, requestFactory)))
+                .limit(PRELOAD_CONNECTION_COUNT)
+                .toList());
+    allPools =
+        Stream.concat(pools.values().stream(), preloadPools.pools.stream()).distinct().toList();
   }
 
   /** Applies to probes too. The tracker learns of a revocation before the response is used. */
@@ -153,9 +167,8 @@ public final class Endpoint {
   }
 
   /** {@code timeout} is how long the caller will wait for the response. */
-  Request createRequest(Call call, Duration timeout) {
-    Request request =
-        getPool(call.kind().trafficClass).createRequest(call.target()).method(call.method());
+  Request createRequest(ConnectionPool pool, Call call, Duration timeout) {
+    Request request = pool.createRequest(call.target()).method(call.method());
     request.headers(headers -> headers.add(createHeaders(call, timeout)));
     return call.body() == null
         ? request
@@ -187,6 +200,17 @@ public final class Endpoint {
       headers.put(Headers.REQUEST_ID, Headers.CURRENT_REQUEST_ID.get());
     }
     return headers;
+  }
+
+  /** The caller calls {@link #releasePool} when its request has ended. */
+  ConnectionPool acquirePool(Call.Kind kind) {
+    return kind == Call.Kind.PRELOAD ? preloadPools.acquirePool() : getPool(kind.trafficClass);
+  }
+
+  void releasePool(Call.Kind kind, ConnectionPool pool) {
+    if (kind == Call.Kind.PRELOAD) {
+      preloadPools.releasePool(pool);
+    }
   }
 
   public ConnectionPool getPool(Call.TrafficClass trafficClass) {
@@ -271,7 +295,7 @@ public final class Endpoint {
 
   /** Returns the time since the node last sent part of a response. */
   private long getIdleNanos() {
-    return pools.values().stream().mapToLong(ConnectionPool::getIdleNanos).min().orElseThrow();
+    return allPools.stream().mapToLong(ConnectionPool::getIdleNanos).min().orElseThrow();
   }
 
   /** Opens or refreshes the connections of the data pools. */
@@ -311,14 +335,14 @@ public final class Endpoint {
   /** Monitoring replaces the other pools' connections, and closing would end its reconnections. */
   private void closeIdleConnections() {
     if (options.isMonitored()) {
-      getPool(Call.TrafficClass.BULK).closeIdleConnections();
+      preloadPools.pools.forEach(ConnectionPool::closeIdleConnections);
     } else {
-      pools.values().forEach(ConnectionPool::closeIdleConnections);
+      allPools.forEach(ConnectionPool::closeIdleConnections);
     }
   }
 
   public void closeConnections() {
-    pools.values().forEach(ConnectionPool::closeConnections);
+    allPools.forEach(ConnectionPool::closeConnections);
   }
 
   @Override

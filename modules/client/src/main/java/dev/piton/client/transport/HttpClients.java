@@ -43,7 +43,7 @@ public final class HttpClients implements AutoCloseable {
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
 
-  private static final class BatchingConnector extends ClientConnector {
+  private static final class BatchingConnector extends SeparatingConnector {
     @Override
     public ClientConnectionFactory newSslClientConnectionFactory(
         SslContextFactory.@Nullable Client requestedTls, ClientConnectionFactory next) {
@@ -99,7 +99,7 @@ public final class HttpClients implements AutoCloseable {
   }
 
   private static HttpClient startPlainClient() {
-    ClientConnector connector = createConnector(1);
+    ClientConnector connector = configureConnector(new ClientConnector(), 1);
     connector.setSslContextFactory(new UnusedTlsFactory());
     return startClient(new HttpClientTransportOverHTTP(connector), MAX_PLAIN_CONNECTIONS);
   }
@@ -109,7 +109,9 @@ public final class HttpClients implements AutoCloseable {
     tls.setSslContext(sslContext);
     // A selector thread decrypts its connections' data.
     ClientConnector connector =
-        createConnector(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8));
+        configureConnector(
+            new BatchingConnector(),
+            Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 6));
     connector.setSslContextFactory(tls);
     HTTP2Client http2 = new HTTP2Client(connector);
     http2.setInitialStreamRecvWindow(streamWindowBytes);
@@ -122,12 +124,11 @@ public final class HttpClients implements AutoCloseable {
     return startClient(new HttpClientTransportOverHTTP2(http2), 1);
   }
 
-  private static ClientConnector createConnector(int selectorCount) {
+  private static ClientConnector configureConnector(ClientConnector connector, int selectorCount) {
     QueuedThreadPool threads = new QueuedThreadPool(32, 2);
     threads.setName("piton-client");
     threads.setDaemon(true);
     threads.setReservedThreads(0);
-    ClientConnector connector = new BatchingConnector();
     connector.setExecutor(threads);
     connector.setScheduler(new ScheduledExecutorScheduler("piton-client-timer", true));
     connector.setSelectors(selectorCount);

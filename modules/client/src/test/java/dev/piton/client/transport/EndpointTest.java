@@ -15,7 +15,10 @@ class EndpointTest {
           new Endpoint("http://127.0.0.1:1", new Endpoint.Options(null, null, false), clients);
 
       Request request =
-          endpoint.createRequest(Call.ofGet("/v1/main", Call.Kind.MAIN), Duration.ofSeconds(-10));
+          endpoint.createRequest(
+              endpoint.getPool(Call.TrafficClass.CONTROL),
+              Call.ofGet("/v1/main", Call.Kind.MAIN),
+              Duration.ofSeconds(-10));
 
       assertThat(request.getHeaders().getLongField(Headers.TIMEOUT)).isEqualTo(100);
     }

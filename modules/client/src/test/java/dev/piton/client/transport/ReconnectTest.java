@@ -15,7 +15,9 @@ class ReconnectTest {
         var clients = new HttpClients(null, 1 << 20, 1 << 20)) {
       HttpClient client = clients.getClient(false);
       String url = "http://127.0.0.1:" + listener.getLocalPort();
-      var pool = new ConnectionPool(client, target -> client.newRequest(url + target));
+      var pool =
+          new ConnectionPool(
+              client, Call.TrafficClass.CONTROL, target -> client.newRequest(url + target));
       Object oldTag = pool.createRequest("/").getTag();
       var replaced = new CompletableFuture<Boolean>();
 

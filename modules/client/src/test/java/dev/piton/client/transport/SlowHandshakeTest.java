@@ -18,7 +18,9 @@ class SlowHandshakeTest {
         var clients = new HttpClients(null, 1 << 20, 1 << 20)) {
       HttpClient client = clients.getClient(true);
       String url = "https://127.0.0.1:" + listener.getLocalPort();
-      var pool = new ConnectionPool(client, target -> client.newRequest(url + target));
+      var pool =
+          new ConnectionPool(
+              client, Call.TrafficClass.CONTROL, target -> client.newRequest(url + target));
       long startNanos = System.nanoTime();
       pool.reconnect(0, () -> {});
       try (Socket first = listener.accept()) {

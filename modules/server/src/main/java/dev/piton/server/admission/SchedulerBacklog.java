@@ -31,6 +31,12 @@ final class SchedulerBacklog {
     return hasOthers && !pauseEnd.isExpired();
   }
 
+  /** Returns whether virtual threads could use more than half of the carriers now. */
+  static boolean isMostlyBusy() {
+    return 2 * (SCHEDULER.getMountedVirtualThreadCount() + countThreads())
+        > SCHEDULER.getParallelism();
+  }
+
   static long countThreads() {
     return SCHEDULER.getQueuedVirtualThreadCount();
   }

@@ -11,7 +11,7 @@ import java.util.concurrent.locks.LockSupport;
  * preempted, and a write to a fast reader never blocks. {@link Thread#yield} does not help; see
  * {@link SchedulerBacklog}. Not thread-safe.
  */
-public final class TimeSlices {
+final class TimeSlices {
   private static final Duration SLICE = Duration.ofMillis(2);
   private static final long MIN_BACKOFF_NANOS = Duration.ofMillis(1).toNanos();
   private static final long MAX_BACKOFF_NANOS = Duration.ofMillis(32).toNanos();
@@ -22,7 +22,7 @@ public final class TimeSlices {
   private Deadline sliceEnd = Deadline.after(SLICE);
 
   /** At the end of a slice, pauses while other threads wait for a carrier. */
-  public void yieldIfDue() {
+  void yieldIfDue() {
     if (!sliceEnd.isExpired()) {
       return;
     }
