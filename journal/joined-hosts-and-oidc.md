@@ -21,6 +21,22 @@ A one-core host serves during its warm-up, but reports ready only after it.
 
 A joined host's connections are charged to the region's budget like a client's, since whoever has the token can open any number. That has not been tried with hundreds of hosts on one cache.
 
+## Continuous replacement
+
+Two runs of `sim run --jobs container`: 3 stores, 3 regions, 3,000 files, and 44 jobs and 6 lands a second for 140 s. From second 50 a host was due for replacement through `--join` every 0.6 s, 100 in all.
+Other work kept the 20 cores at a load average of 130 to 260, so a replacement took 8 and 17 s at the median, and latencies mean nothing here.
+
+| | 12 hosts, all loaded and all replaced | 3 loaded hosts, and 21 that are replaced and then run one checkout |
+|---|---|---|
+| Jobs; failed; promises broken | 6,037; 0; 0 | 6,137; 0; 0 |
+| Joins; failed | 100; 0 | 100; 0. They ended within 74 s, which is 81 a minute |
+| The stores' requests a second: before; during; after | 52; 32; 52 | 51; 48; 50 |
+| The stores' cores | 0.60; 0.38; 0.50 | 0.63; 0.45; 0.47 |
+| Objects fetched from the stores a second | 4; 10; 11 | 8; 10; 1 |
+| The stores' responses, kB/s | 164; 167; 169 | 169; 329; 294 |
+
+The first design hides the stores' cost, because jobs that wait for a host then share their reads of main. In the second, requests and CPU time do not show the joins; the bytes rose and stayed high after them, for an unknown reason.
+
 ## Who signs an exchanged token
 
 If only the stores signed, their outage would end all reads after 15 minutes.

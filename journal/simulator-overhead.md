@@ -51,6 +51,31 @@ The wrong guess was that starting processes mattered most: the inspection was th
 Left as it was: each job's own directory and output files, created inside the timed part. A directory shared by all jobs would also share the checkout's staging
 container, and spare the job work that a real one does. The workspace module's directory class would be as cheap as NIO's `SecureDirectoryStream`, but it wrote the files under test.
 
+## Inspection apart from the job
+
+On 500 machines, 2,539 jobs got [no outcome](where-the-time-goes.md#the-check). A job held its thread, its permit and its host's replacement until its files were hashed, and after 20 s the hashing ran beside jobs anyway.
+Now a job ends when its process does, and its changeset is read then. `piton-inspect`, which shares its hashes with `piton-job`, hashes and deletes later, the newest job first, so that most files go before the kernel writes them.
+
+A process that hashes and one that spins, on one core, three times each. The figure is the CPU time of the first, in percent of the second's:
+
+| | The same session | Another session |
+|---|---|---|
+| Nice 19, as before | 1.4 to 1.5 | 99 to 100 |
+| `SCHED_IDLE`, in a session of its own whose autogroup has nice 19 | 1.4 to 1.5 | 1.5 to 1.6 |
+
+So it needs no knowledge of jobs, and also uses the time in which they wait for main. On a saturated machine it starves, and only root can raise its priority again. After the trace it is therefore killed,
+and a process of normal priority repeats its request; hashing and deleting are separate requests for that reason. The limit of 16 large jobs guarded the disk, and a reserve of free space replaced it.
+
+`scripts/fleet` with 8 machines as network namespaces, three one-core hosts, 30,000 files and 7.7 jobs a second on each, at a load average of 120. One run, which passed its check. Percent of a host's core:
+
+| | The node | Jobs | The simulator's JVM | The inspector, on an idle core |
+|---|---|---|---|---|
+| The first 30 s, small jobs | 9.6 | 5.3 | 7.0 | 4.9 |
+| The next 60 s, with large jobs | 18.5 | 11.6 | 1.9 | 4.6 |
+
+**The sum is not shown to be lower than the fleet's 7%.** What changed is that, after the first 30 s, only 1.9 points of it compete with jobs. The old code's run met a load average of 200 and overloaded its hosts, so it gives no comparison.
+The JVM's first 30 s probably go into class loading and compilation: the compilers had a third of its CPU time. Running them on an idle core was not tried, since a starved compiler thread can delay a safepoint.
+
 ## Where it stands
 
 Single runs on the shared machine (load average 30 to 60), with 1,000 packed hosts, 5 stores, 2 central caches and 2 caches a

@@ -67,10 +67,10 @@ Large jobs are at 4 to 7 times their limit, most of it queueing for one core tha
 
 Durability, linear history, exact content and monotonic main held. **The run still failed its check:** 2,539 jobs have no recorded outcome, which breaks `explicit-failure`.
 Four hosts were late by two minutes. Their logs show a status for the commands up to the trace's end, and then an idle node beside a simulator that was still hashing and deleting files, so the likely cause is the simulator's timeout.
-It should time a job's end and its inspection apart, which is not done yet. Those jobs' content is unchecked. Another 3,571 jobs got an explicit error: 1,893 from a host's full queue, 1,113 for want of main, as in the region that was cut off,
+It [now records](simulator-overhead.md#inspection-apart-from-the-job) a job's end apart from its inspection. Those jobs' content is unchecked. Another 3,571 jobs got an explicit error: 1,893 from a host's full queue, 1,113 for want of main, as in the region that was cut off,
 and 316 from the simulator's limit of 16 large jobs on a host.
 
-Two of about 620 warm-ups logged a `NullPointerException` in `SampleRepository`, which serves no job.
+Two of about 620 warm-ups logged a `NullPointerException` in `SampleRepository`, which serves no job. It lacked the objects of its initial tip, the probable cause; the log did not name the id.
 
 ## Rehearsals
 

@@ -45,6 +45,7 @@ import tools.jackson.databind.JsonNode;
  *   <li>{@code workspaces}: see {@link StoredWorkspaceFixture}
  *   <li>{@code review}, since 0.2.0: see {@link ReviewFixture}
  *   <li>{@code unmoved}, since 0.5.0: see {@link UnmovedLandFixture}
+ *   <li>{@code sealed}, since 0.7.0: see {@link BucketFixture}
  *   <li>{@code deployment}: see {@link DeploymentFixture}
  * </ul>
  */
@@ -74,7 +75,7 @@ final class FormatFixture {
   private FormatFixture() {}
 
   /** Fills the empty one-store {@code cluster}, kills its store and archives the result. */
-  static void writeArchive(TestCluster cluster, Path archive) throws Exception {
+  static void writeArchive(TestCluster cluster, Path archive, boolean isComplete) throws Exception {
     TestNode store = cluster.findLeader();
     Path source = Files.createDirectory(cluster.allocatePath());
     TestCommand.of("sh", "-c", HISTORY_SCRIPT)
@@ -99,6 +100,9 @@ final class FormatFixture {
     Files.move(store.dataDirectory(), directory.resolve("data"));
     openAddressBook(directory).putAddress(LEARNED_ADDRESS);
     writeSnapshot(cluster.allocatePath(), directory);
+    if (isComplete) {
+      BucketFixture.writeRepository(directory.resolve("sealed"));
+    }
     compressDirectory(directory, archive, cluster.getDirectory().getParent());
   }
 

@@ -67,7 +67,7 @@ record RecordedResponses(String topDraft, List<Exchange> exchanges) {
   }
 
   /** Accepts additional fields, since the API may gain them. */
-  private static void assertIncludes(JsonNode actual, JsonNode expected, String location) {
+  static void assertIncludes(JsonNode actual, JsonNode expected, String location) {
     if (expected.isObject()) {
       expected.forEachEntry(
           (name, value) -> assertIncludes(actual.path(name), value, location + " " + name));

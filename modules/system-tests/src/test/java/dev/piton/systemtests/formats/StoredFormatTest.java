@@ -48,7 +48,7 @@ class StoredFormatTest {
                 .findAddress(FormatFixture.LEARNED_ADDRESS.nodeId()))
         .contains(FormatFixture.LEARNED_ADDRESS);
     assertServesFixture(
-        createClusterWithData("data"),
+        createClusterWithData(directory.resolve("data")),
         api -> {
           StoredWorkspaceFixture.assertResumed(
               directory.resolve("workspaces"),
@@ -66,6 +66,9 @@ class StoredFormatTest {
                 directory.resolve("review"), arguments -> createClientCommand(api, arguments), api);
           }
         });
+    if (Files.exists(directory.resolve("sealed"))) {
+      assertServesSealedRepository(fixture);
+    }
   }
 
   private boolean hasUnmovedLands() {
@@ -84,7 +87,7 @@ class StoredFormatTest {
     Path database = directory.resolve("data/store/database");
     assertThat(database).isNotEmptyDirectory();
     FileOperations.deleteRecursively(database);
-    assertServesFixture(createClusterWithData("data"), _ -> {});
+    assertServesFixture(createClusterWithData(directory.resolve("data")), _ -> {});
   }
 
   @Test
@@ -97,7 +100,7 @@ class StoredFormatTest {
             .readTree(manifest.lines().findFirst().orElseThrow())
             .get("epoch")
             .asString();
-    LocalCluster cluster = createClusterWithData("data");
+    LocalCluster cluster = createClusterWithData(directory.resolve("data"));
     LocalNode store = cluster.getNode("store-0");
     String newEpoch = cluster.readConfig("store-0").epoch();
     for (Path file : List.of(store.configFile(), store.dataDirectory().resolve("format.toml"))) {
@@ -142,7 +145,7 @@ class StoredFormatTest {
     byte[] content = FormatFixture.TEXT_AFTER_SNAPSHOT.getBytes(UTF_8);
     String target = "/v1/blobs/" + Digest.compute(content);
     assertServesFixture(
-        createClusterWithData("snapshot"),
+        createClusterWithData(directory.resolve("snapshot")),
         api -> assertThat(api.sendRequest("GET", target, new byte[0]).body()).isEqualTo(content));
   }
 
@@ -153,23 +156,58 @@ class StoredFormatTest {
     DeploymentFixture.assertReadable(directory.resolve("deployment"));
   }
 
-  /** Leaves the archive that becomes the fixture of a new format. */
+  private void assertServesSealedRepository(Path fixture) throws Exception {
+    for (String source : List.of("data", "log", "backup", "bucket")) {
+      Path root = directory.resolve(fixture.getFileName() + "-" + source);
+      FormatFixture.extractArchive(fixture, root);
+      Path sealed = root.resolve("sealed");
+      Path bucketFile = BucketFixture.writeBucketFile(sealed);
+      Path clusterDirectory = sealed.resolve("cluster");
+      switch (source) {
+        case "backup" ->
+            createCommand("restore", sealed.resolve("backup"), "--cluster", clusterDirectory)
+                .runSuccessfully();
+        case "bucket" ->
+            createCommand("restore", "--bucket", bucketFile, "--cluster", clusterDirectory)
+                .runSuccessfully();
+        default -> {
+          if (source.equals("log")) {
+            FileOperations.deleteRecursively(sealed.resolve("data/store/database"));
+          }
+          var _ = createClusterWithData(sealed.resolve("data"));
+        }
+      }
+      LocalCluster cluster = LocalCluster.open(clusterDirectory);
+      try {
+        createCommand("cluster", "up", clusterDirectory, "--bucket", bucketFile).runSuccessfully();
+        BucketFixture.assertServed(
+            sealed, new HttpApi(cluster.getNode("store-0").url().toString(), cluster.getToken()));
+      } finally {
+        LocalCluster.open(clusterDirectory).kill();
+      }
+    }
+  }
+
+  /**
+   * With {@code -DcompleteFixture}, leaves the archive that becomes the fixture of a new format.
+   * Without it, omits the {@link BucketFixture}, which takes five more clusters.
+   */
   @Test
   void writesFixtureOfThisBuild() throws Exception {
-    Path fixture = MODULE.resolve("target/format.zip");
+    boolean isComplete = Boolean.getBoolean("completeFixture");
+    Path fixture = MODULE.resolve(isComplete ? "target/format.zip" : "target/partial-format.zip");
     try (TestCluster cluster = TestCluster.start("--stores", 1, "--regions", 1, "--hosts", 1)) {
-      FormatFixture.writeArchive(cluster, fixture);
+      FormatFixture.writeArchive(cluster, fixture, isComplete);
     }
-    assertThat(Files.size(fixture)).isLessThan(256 << 10);
+    assertThat(Files.size(fixture)).isLessThan((isComplete ? 512 : 256) << 10);
     opensDataDirectoryAndResumesWorkspaces(fixture);
     DeploymentFixture.assertReadable(directory.resolve("deployment"));
   }
 
   /** The data joins a new cluster, whose certificates have not expired, and takes its epoch. */
-  private LocalCluster createClusterWithData(String name) throws IOException {
-    Path data = directory.resolve(name);
+  private LocalCluster createClusterWithData(Path data) throws IOException {
     return LocalCluster.create(
-        directory.resolve("cluster"),
+        data.resolveSibling("cluster"),
         ClusterShape.of(1, 0, 0, 1, 0),
         config -> {
           Path formatFile = data.resolve("format.toml");
