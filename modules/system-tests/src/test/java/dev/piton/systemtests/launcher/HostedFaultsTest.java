@@ -254,13 +254,13 @@ class HostedFaultsTest {
   void diffResumesAtBothOfItsTipsAfterTheHostIsKilled() throws IOException {
     CLUSTER.getApi().landFiles("Old", Map.of("compared", "old\n"));
     CLUSTER.createCommand("branch", "compared", "--rev", "main").runSuccessfully();
-    CLUSTER.getApi().landFiles("New", Map.of("compared", "0123456789abcde\n".repeat(50_000)));
+    CLUSTER.getApi().landFiles("New", Map.of("compared", "0123456789abcde\n".repeat(200_000)));
     String arguments = "diff --from branch:compared --to main compared";
     String expected = createScript("\"$0\" " + arguments).runSuccessfully().getStdout();
     String output =
         runAcrossHostRestart(
             arguments, () -> CLUSTER.getApi().landFiles("Replace", Map.of("compared", "replaced")));
-    assertThat(expected).hasSizeGreaterThan(800_000);
+    assertThat(expected).hasSizeGreaterThan(3_000_000);
     assertThat(output.equals(expected)).isTrue();
   }
 
