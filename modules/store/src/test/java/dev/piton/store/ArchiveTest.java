@@ -253,10 +253,10 @@ class ArchiveTest {
 
     waitUntil(() -> {
       cluster.getLeader().findArchiver().orElseThrow().requestScrub();
-      return Collections.disjoint(listKeys(""), expiredKeys);
+      List<String> keys = listKeys(""); // A pass deletes the files after the checkpoints.
+      return Collections.disjoint(keys, expiredKeys) && !keys.containsAll(oldFileKeys);
     });
     assertThat(listKeys("/files/")).containsAnyElementsOf(oldFileKeys);
-    assertThat(listKeys("/files/").containsAll(oldFileKeys)).isFalse();
     assertThat(restore(null)).isEqualTo(cluster.getLeader().readMain());
     assertThat(restore(8L).sequence()).isEqualTo(8);
     assertThatThrownBy(() -> restore(1L)).hasMessageContaining("lacks the log entries");
