@@ -191,6 +191,7 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 - [Design review](design-review.md)
 - [The duration of the checks](test-duration.md)
 - [Tests and timeouts on a starved machine](cpu-starvation.md)
+- [Flaky tests](flaky-tests.md)
 - [An export checks its files](export-verification.md)
 - [The cost of the fixes](cost-of-the-fixes.md)
 - [The nine places where the documents contradicted each other](contradicting-promises.md)
