@@ -20,6 +20,8 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 - [Packs: the format](packs.md)
 - [Sealing: each store packs what main replaced, with no log entry](sealing.md)
 - [The bucket: an archived log, with checkpoints](bucket.md)
+- [Scrubbing and pruning the bucket, and the policy of a restore](bucket-upkeep.md)
+- [A history larger than the disks](low-disk.md)
 
 ## Landing
 

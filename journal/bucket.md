@@ -9,7 +9,7 @@ A restore lost every land since the last backup. The goal is at most 2 s, with n
 | Decision | Alternative, and why not |
 |---|---|
 | The leader uploads committed entries as opaque bytes, read back from its Raft log | A queue in memory, fed by the apply thread: it needs a bound and a spill, which the log already is. With opaque entries and whole checkpoints, a new entry type or column needs no change here |
-| Nothing is deleted, and every key states a fact about committed state | Pruning needs names that are never reused, and an entry that condemns files, or a deposed leader's late delete loses data. A checkpoint follows as many bytes of log as it has, so the bucket stays within about twice the log |
+| Every key states a fact about committed state, and by default nothing is deleted | [Pruning](bucket-upkeep.md) needs names that are never reused, or a deposed leader's late delete loses data. A checkpoint follows as many bytes of log as it has, so the bucket stays within about twice the log |
 | Keys count down | With ascending keys, a new leader lists up to 250,000 segments to find the end: 250 requests, or several times the 2 s |
 | A segment's key has the start of its gapless run | Otherwise a new leader cannot tell that its predecessor began after a gap and died before the checkpoint |
 | A new cluster's log starts at entry 1, so it needs no first checkpoint | The guarantee then holds from the first land |
@@ -49,8 +49,8 @@ Django is one range, so that is the best case: a checkout reads the blocks of se
 ## Next
 
 - Fetch the frames of a walk in parallel, and give cold reads an admission class.
-- Prune checkpoints and merge segments. That needs names that are never reused.
+- Merge segments.
 - Bring evicted packs back when `evict` is turned off, and delete the loose copies that a closed draft no longer needs.
 - Let a witness's repair read the bucket. It now needs a peer with a database if an evicted range's index or trees are damaged.
 - A restore replays its log loose, so it needs space for the checkpoint and about as much again.
-- Not tried: AWS itself, a history five times a store's disk under load, and a power loss below the file system. The crash tests copy a database's files at each step.
+- Not tried: AWS itself and a power loss below the file system. The crash tests copy a database's files at each step.

@@ -10,7 +10,7 @@ The question was whether any interface costs more with the repository's size tha
 | A tenth | `--scale 10 --commits 2000` | 2.1 GB | 15 s on 6 cores, and the same commit id on 2 | |
 | Wide | `--scale 100 --small-contents --commits 10000` | 0.8 GB | 40 s on 6 busy cores | 225 s at a load of 70; 1,042 s of the store's CPU time |
 | Real source files | `--scale 100 --small-assets --commits 10000` | 5.3 GB | 111 s on 32 idle cores | Stopped after 290 s, at commit 9,191, with 2,999,221 files; 2,014 s of the store's CPU time |
-| The real tip | `--scale 100 --commits 20000` | 20 GB | 200 s on 32 idle cores | Stopped after 250 s, at 89% of the files and before the binaries. The store then held 21 GB for 4.4 GB of objects |
+| The real tip | `--scale 100 --commits 20000` | 20 GB | 200 s on 32 idle cores | Stopped after 250 s, at 89% of the files and before the binaries. The store then held 21 GB for 4.4 GB of landed objects, since [uploads ran ahead](low-disk.md#a-wrong-lead) |
 
 The generator was left as it is. **The whole 22 GB tip was never served:** Git, a store and two caches need four copies, and the machines had 30 to 80 GB free.
 The 90 GB of history were not generated.

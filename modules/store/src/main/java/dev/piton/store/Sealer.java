@@ -166,11 +166,14 @@ final class Sealer implements AutoCloseable {
   }
 
   private void sealDueRanges() throws IOException {
+    if (logClient.isLeader()
+        && !isSnapshotFresh()
+        && log.getStatus().appliedIndex() <= staleSnapshotIndex) {
+      commitEntry.run(); // A snapshot needs a new index, also on an idle cluster or a full disk.
+    }
     boolean isSpaceLow = space.isLow();
     if (isSpaceLow) { // Sealing needs space.
-      if (logClient.isLeader() && log.getStatus().appliedIndex() <= staleSnapshotIndex) {
-        commitEntry.run(); // A full disk refuses writes, and a snapshot needs a new index.
-      }
+
       hasGarbage |=
           space.measureSpareBytes() < space.getMaxRangeBytes() && nextGarbageCheck.isExpired();
       freeSpace();
