@@ -49,8 +49,13 @@ final class Prefetcher {
   /** What an object costs besides its bytes, in the cache and on the way there. */
   private static final long OBJECT_COST_BYTES = 2 << 10;
 
-  /** A listing that misses brings all trees of a directory up to this cost: about 1 MiB of them. */
-  private static final long MAX_TREE_WALK_COST_BYTES = 64 << 20;
+  /**
+   * The trees of a directory take about a sixteenth of its cost, so one miss's credit covers them.
+   */
+  private static final long MAX_LOOKUP_TREES_COST_BYTES = 16 * MISS_CREDIT_BYTES;
+
+  /** A job that lists a directory is likely to list those below it. */
+  private static final long MAX_LISTING_TREES_COST_BYTES = 64 * MISS_CREDIT_BYTES;
 
   private static final long MAX_SIBLING_BYTES = 64 << 10;
   private static final int CHUNK_READAHEAD_COUNT = 8;
@@ -227,10 +232,19 @@ final class Prefetcher {
       startChunkReadahead(node.getBlob(), request.getOffset());
     } else if (!node.isDirectory() && directory != null && directory.findBaseTree() == null) {
       fetchSiblings(directory.getTree());
-    } else if (request.opcode() == FuseRequest.READDIRPLUS && node.findBaseTree() == null) {
-      Want.Depth depth =
-          node.sizeBytes() <= MAX_TREE_WALK_COST_BYTES ? Want.Depth.TREES : Want.Depth.CHILDREN;
-      fetchWants(List.of(new Want.Walk(node.getTree(), PathSelection.ALL, depth)));
+    } else if (node.isDirectory() && node.findBaseTree() == null) {
+      fetchTrees(node, request.opcode() == FuseRequest.READDIRPLUS);
+    }
+  }
+
+  /** Saves the round trips for the levels below {@code directory}, and for a listing's shards. */
+  private void fetchTrees(Node directory, boolean isListing) {
+    boolean isSmall =
+        directory.sizeBytes()
+            <= (isListing ? MAX_LISTING_TREES_COST_BYTES : MAX_LOOKUP_TREES_COST_BYTES);
+    if (isSmall || isListing) {
+      Want.Depth depth = isSmall ? Want.Depth.TREES : Want.Depth.CHILDREN;
+      fetchWants(List.of(new Want.Walk(directory.getTree(), PathSelection.ALL, depth)));
     }
   }
 

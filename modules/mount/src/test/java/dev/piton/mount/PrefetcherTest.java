@@ -26,6 +26,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PrefetcherTest {
   private static final long BATCH_BYTES = 8 << 20;
@@ -76,14 +78,14 @@ class PrefetcherTest {
         .allMatch(path -> path.matches("d[023]/e\\d+"));
   }
 
-  @Test
-  void listingThatMissesFetchesTheTreesBelowIt() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {FuseRequest.LOOKUP, FuseRequest.READDIRPLUS})
+  void missInDirectoryFetchesTheTreesBelowIt(int opcode) throws IOException {
     NodeTable nodes = new NodeTable(Arena.ofAuto().allocate(1 << 20, Long.BYTES));
     List<Want> loads = new ArrayList<>();
     long nodeId = addDirectory(nodes, "d", Node.ROOT_ID);
     new Prefetcher(recordLoads(new InMemoryRepository(), loads))
-        .fetchAround(
-            nodes, new FuseRequest(FuseRequest.READDIRPLUS, 1, nodeId, 1, ByteBuffer.allocate(40)));
+        .fetchAround(nodes, new FuseRequest(opcode, 1, nodeId, 1, ByteBuffer.allocate(40)));
 
     assertThat(loads)
         .containsExactly(new Want.Walk(createTreeId("d"), PathSelection.ALL, Want.Depth.TREES));

@@ -7,6 +7,8 @@ import dev.piton.config.NodeConfig;
 import dev.piton.config.NodeConfigFile;
 import dev.piton.config.ReloadingFile;
 import dev.piton.config.Role;
+import dev.piton.model.ObjectKind;
+import dev.piton.model.StoredObject;
 import dev.piton.mount.MountService;
 import dev.piton.server.HostRoutes;
 import dev.piton.server.Node;
@@ -83,6 +85,11 @@ public final class ServeCommand implements Subcommand {
         name,
         invocation.getStderr().getStream(),
         logsRequests || invocation.getVariable("PITON_DEBUG").isPresent());
+    // Linking zstd takes 100 ms, which the first read of a file would wait for.
+    Thread.ofPlatform()
+        .name("zstd-linker")
+        .daemon()
+        .start(() -> StoredObject.create(ObjectKind.BLOB, new byte[1024]).decode());
     return hostRoutes.apply(
         new MountService(
             dataDirectory,
