@@ -103,12 +103,12 @@ final class MissScanner {
         && WalkRecorder.mayBeExtent(directory)
         && (retainsObjects
             ? countHeld(objects.retainExtent(directory.id()))
-            : objects.hasExtent(directory.id()))) {
+            : objects.expectExtentRead(directory.id()))) {
       return;
     }
     CachedObject cached = fetchBuffer.findObject(step.id());
     boolean isLocal =
-        retainsObjects ? countHeld(objects.retainObject(step.id())) : objects.hasObject(step.id());
+        retainsObjects ? countHeld(objects.retainObject(step.id())) : objects.expectRead(step.id());
     if (step instanceof WalkStep.Leaf && !isPinned && (isLocal || cached != null)) {
       return;
     }

@@ -181,6 +181,11 @@ public final class ObjectLog implements AutoCloseable {
     return entry == null ? 0 : entry.length();
   }
 
+  /** Returns whether the log has {@code key}, and counts as a use only if it has had none. */
+  public boolean expectRead(LogKey key) {
+    return findEntry(key, useCount -> Math.max(useCount, 1)) != null;
+  }
+
   public void recordUse(LogKey key) {
     findEntry(key, useCount -> useCount + 1);
   }

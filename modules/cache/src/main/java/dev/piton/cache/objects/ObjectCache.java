@@ -196,6 +196,18 @@ public final class ObjectCache implements AutoCloseable {
     return peekObject(id) != null || (log != null && log.findSize(LogKey.ofObject(id)) > 0);
   }
 
+  /**
+   * As {@link #hasObject}, for a walk that reads the object after it has admitted its misses. Those
+   * would otherwise evict it first, if it is old.
+   */
+  public boolean expectRead(ObjectId id) {
+    return memory.findObject(id) != null || (log != null && log.expectRead(LogKey.ofObject(id)));
+  }
+
+  public boolean expectExtentRead(TreeId id) {
+    return log != null && log.expectRead(LogKey.ofExtent(id));
+  }
+
   public boolean hasExtent(TreeId id) {
     return log != null && log.findSize(LogKey.ofExtent(id)) > 0;
   }

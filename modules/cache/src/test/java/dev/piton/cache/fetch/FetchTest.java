@@ -121,6 +121,30 @@ class FetchTest {
   }
 
   @Test
+  void missesOfAFetchDoNotEvictItsHits() {
+    Random random = new Random(1);
+    List<FileEdit> edits = new ArrayList<>();
+    Map.of("missing", 30, "old", 20, "other", 70)
+        .forEach((directory, fileCount) -> {
+          for (int index = 0; index < fileCount; index++) {
+            byte[] content = new byte[10_000];
+            random.nextBytes(content);
+            RepositoryPath path = RepositoryPath.of(directory + "/f" + index);
+            edits.add(new FileEdit.Write(path, new FileEdit.Inline(content), null, null));
+          }
+        });
+    Tip tip = origin.landFiles(edits);
+    CacheRepository host = HostCache.open(origin, CacheOptions.ofMemory(1 << 20));
+    fetchIds(host, createWalk(tip, "old"));
+    fetchIds(host, createWalk(tip, "other"));
+    long startBytes = host.getStatus().upstreamBytes();
+
+    fetchIds(host, createWalk(tip, "missing", "old"));
+
+    assertThat(host.getStatus().upstreamBytes() - startBytes).isBetween(300_000L, 309_999L);
+  }
+
+  @Test
   void coldCheckoutTakesOneRequestAtAnyDepthAndAWarmOneNone() {
     Want walk = createWalk(origin.landFiles(createFiles(DEEP_DIRECTORY, 300)), DEEP_DIRECTORY);
     CacheRepository host = openHost(origin);
