@@ -44,6 +44,24 @@ starts as fast as before.
 On 30 one-core machines at the peak load, with jobs in containers and regions 80 ms apart, the checkout p99 of the first 30 s was 340 ms and the slowest
 694, in one run that also had other changes. Readiness took 13 to 15 s there, and the jobs began 5 to 7 s after it.
 
+## Readiness after 12 rounds
+
+Fifty rounds kept a new host unready for 9 to 17 s on separate machines. On a pinned core, 1.6 s of 5.2 precede the first round; C1 takes 1.4 s in all, and C2 0.6. Three hosts' small jobs from the moment of readiness, 103 checkouts, one run each:
+
+| Rounds | Ready after, s | Checkout p97; slowest, ms | Host CPU in 10 s |
+|---|---|---|---|
+| None | 1.6 | 318; 421 | 3.7 |
+| None, with the AOT cache's method profiles (`AOTReplayTraining`) | 1.9 | 531; 604 | 4.1 |
+| 3 | 3.4 | 137; 187 | 3.3 |
+| 6, compiling after 4 calls instead of 32 | 4.1 | 128; 175 | 2.9 |
+| **12** | 3.8 | 118; 130 | 2.8 |
+| 12, with the profiles | 3.9 | 211; 266 | 3.7 |
+| 12, compiling after 8 calls | 4.5 | 115; 122 | 2.4 |
+| 50 | 6.3 | 105; 108 | 2.1 |
+
+So a host is ready after 12 rounds, and runs the other 38 only until its first real job. **The AOT cache has no more to give in JDK 25.** It already holds 8,140 of about 9,000 classes; training it on the warm-up too
+changed readiness from 6.8 to 6.7 s, and its profiles only cause a second compilation. Readiness within 3 s on the fleet's cores needs stored machine code, or no warm-up and a first second as in the first row.
+
 ## Jobs that do not wait for readiness
 
 They share the core with the warm-up. With the peak load from the moment that the host listens, the slowest checkout took 2.3, 1.3 and 2.5 s, against

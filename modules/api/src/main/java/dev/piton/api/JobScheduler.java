@@ -55,7 +55,7 @@ public final class JobScheduler {
   private final NavigableSet<Job> jobs =
       new TreeSet<>(Comparator.comparingLong(Job::computeRank).thenComparingLong(job -> job.id));
   private long nextId;
-  private volatile boolean hasSmallJob;
+  private volatile boolean isBusyWithSmallJobs;
 
   JobScheduler(int maxRunningCount, LongSupplier clock) {
     this.maxRunningCount = maxRunningCount;
@@ -90,7 +90,7 @@ public final class JobScheduler {
   }
 
   void awaitSmallJobs() {
-    if (hasSmallJob) {
+    if (isBusyWithSmallJobs) {
       try (Job job = addJob(LARGE_JOB_BYTES)) {
         job.awaitTurn();
       }
@@ -105,7 +105,6 @@ public final class JobScheduler {
 
   /** Resumes the paused jobs that are among the first runnable ones. */
   private synchronized void resumeJobs() {
-    hasSmallJob = !jobs.isEmpty() && jobs.first().computeRank() < LARGE_JOB_BYTES;
     long nowNanos = clock.getAsLong();
     int runningCount = 0;
     for (Job job : jobs) {
@@ -117,9 +116,11 @@ public final class JobScheduler {
         }
       }
       if (!job.isBlocked && job.leaseEndNanos - nowNanos > 0 && ++runningCount == maxRunningCount) {
+        isBusyWithSmallJobs = job.computeRank() < LARGE_JOB_BYTES;
         return;
       }
     }
+    isBusyWithSmallJobs = false;
   }
 
   /** One command. Its methods are for that command's thread. */
@@ -168,11 +169,10 @@ public final class JobScheduler {
     void setBlocked(boolean value) {
       synchronized (JobScheduler.this) {
         isBlocked = value;
-        if (value) {
-          resumeJobs();
-        } else {
+        if (!value) {
           leaseEndNanos = Math.max(leaseEndNanos, clock.getAsLong() + START_LEASE_NANOS);
         }
+        resumeJobs();
       }
     }
 

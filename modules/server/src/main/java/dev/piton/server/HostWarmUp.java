@@ -6,6 +6,7 @@ import dev.piton.api.Deadline;
 import dev.piton.api.HistoryId;
 import dev.piton.api.Repository;
 import dev.piton.api.Scope;
+import dev.piton.api.query.Queries;
 import dev.piton.client.ClientOptions;
 import dev.piton.client.HttpTransport;
 import dev.piton.client.PitonClient;
@@ -20,6 +21,7 @@ import dev.piton.security.TokenIssuer;
 import dev.piton.security.TokenVerifier;
 import dev.piton.server.admission.AdmissionLimits;
 import dev.piton.server.endpoint.NodeStatus;
+import dev.piton.server.http.Route;
 import dev.piton.server.observability.Meters;
 import java.io.IOException;
 import java.io.InputStream;
@@ -42,7 +44,8 @@ import org.slf4j.LoggerFactory;
  * Has the JVM compile a host's request paths before the host reports that it is ready. Jobs of the
  * real launcher run against a second host cache in this process, whose upstream serves a {@link
  * SampleRepository} over TLS on loopback. Both have temporary keys and their own counters, and
- * share only code with the real host.
+ * share only code with the real host. The warm-up continues after readiness, until the real host
+ * has a job.
  */
 final class HostWarmUp implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(HostWarmUp.class);
@@ -58,6 +61,9 @@ final class HostWarmUp implements AutoCloseable {
 
   /** Above the 32 calls after which {@code resident-few-cores.options} compiles a method. */
   private static final int ROUND_COUNT = 50;
+
+  /** These load the classes, and compile what runs once per file, which is most of the gain. */
+  private static final int READY_ROUND_COUNT = 12;
 
   /** Less than the sample, so that eviction runs too. */
   private static final long CACHE_MEMORY_BYTES = 2 << 20;
@@ -75,6 +81,8 @@ final class HostWarmUp implements AutoCloseable {
   private final Deadline deadline = Deadline.after(TIMEOUT);
   private final SampleRepository sample = new SampleRepository();
   private final Thread thread = Thread.ofPlatform().name(NAME).daemon().unstarted(this::runWarmUp);
+  private volatile int finishedRoundCount;
+  private volatile boolean hasRealJob;
 
   HostWarmUp(NodeConfig config, HostRoutes hostRoutes, Path launcher) {
     this.launcher = launcher;
@@ -90,8 +98,25 @@ final class HostWarmUp implements AutoCloseable {
     }
   }
 
-  boolean isRunning() {
-    return thread.isAlive() && !deadline.isExpired();
+  boolean delaysReadiness() {
+    return thread.isAlive() && !deadline.isExpired() && finishedRoundCount < READY_ROUND_COUNT;
+  }
+
+  /** Returns the routes for the real host, whose jobs this must know of. */
+  HostRoutes observeRoutes() {
+    return new HostRoutes() {
+      @Override
+      public List<Route> createRoutes(Repository repository, Queries queries) {
+        return hostRoutes.createRoutes(repository, queries).stream()
+            .map(route -> route.withPrologue(() -> hasRealJob = true))
+            .toList();
+      }
+
+      @Override
+      public void addMetrics(Meters meters) {
+        hostRoutes.addMetrics(meters);
+      }
+    };
   }
 
   private void runWarmUp() {
@@ -102,15 +127,14 @@ final class HostWarmUp implements AutoCloseable {
       Files.createDirectory(
           directory,
           PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-      int roundCount;
       try {
-        roundCount = serveSample();
+        serveSample();
       } finally {
         FileOperations.deleteRecursively(directory);
       }
       LOG.info(
           "warmed up: round_count={} duration_ms={}",
-          roundCount,
+          finishedRoundCount,
           TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
     } catch (InterruptedException _) {
       LOG.info("interrupted during the warm-up");
@@ -119,8 +143,7 @@ final class HostWarmUp implements AutoCloseable {
     }
   }
 
-  /** Returns the number of rounds that ran. */
-  private int serveSample() throws IOException, InterruptedException {
+  private void serveSample() throws IOException, InterruptedException {
     TokenIssuer issuer = TokenIssuer.create();
     String token = issuer.issueToken(NAME, Scope.READ, Instant.now().plus(KEY_VALIDITY));
     NodeConfig.KeyFiles keys = createKeys(issuer);
@@ -157,7 +180,7 @@ final class HostWarmUp implements AutoCloseable {
             new PitonClient(ClientOptions.of("unix://" + socket, token), transport);
         InputStream metrics = client.openStream("/metrics")) {
       metrics.transferTo(OutputStream.nullOutputStream());
-      return runRounds("unix://" + socket, token);
+      runRounds("unix://" + socket, token);
     }
   }
 
@@ -196,7 +219,7 @@ final class HostWarmUp implements AutoCloseable {
             CACHE_MEMORY_BYTES, Math.min(config.getCacheDiskBytes(), MAX_CACHE_DISK_BYTES), null));
   }
 
-  private int runRounds(String url, String token) throws IOException, InterruptedException {
+  private void runRounds(String url, String token) throws IOException, InterruptedException {
     // Outside its distribution, the launcher cannot fall back to a daemon or a JVM.
     String program =
         Files.copy(launcher, Files.createDirectory(directory.resolve("bin")).resolve("piton"))
@@ -209,7 +232,7 @@ final class HostWarmUp implements AutoCloseable {
     builder.environment().put("PITON_URL", url);
     builder.environment().put("PITON_TOKEN", token);
     sample.addModule(0);
-    for (int round = 1; round <= ROUND_COUNT; round++) {
+    for (int round = 1; round <= (hasRealJob ? READY_ROUND_COUNT : ROUND_COUNT); round++) {
       sample.addModule(round);
       // The cache holds the previous module and misses the new one.
       String oldModule = SampleRepository.formatModulePath(round - 1);
@@ -221,10 +244,10 @@ final class HostWarmUp implements AutoCloseable {
               List.of(program, "blame", file),
               List.of(program, "checkout", "job-" + round, oldModule, newModule));
       if (!runJobs(builder, commands)) {
-        return round - 1;
+        return;
       }
+      finishedRoundCount = round;
     }
-    return ROUND_COUNT;
   }
 
   /** Runs {@code commands} concurrently, and returns false if the deadline came first. */

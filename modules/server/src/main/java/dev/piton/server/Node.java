@@ -159,7 +159,7 @@ public final class Node {
       if (directory != null) {
         warmUp.start();
       }
-      try (ApiServer server = startCacheServer(backend)) {
+      try (ApiServer server = startCacheServer(backend, warmUp.observeRoutes())) {
         reportStatus(backend);
         CacheHistory history = backend.getHistory();
         while (serveUntilStopped(backend, server, history.getReplacement())) {
@@ -207,7 +207,7 @@ public final class Node {
             history,
             clock,
             transport,
-            () -> !warmUp.isRunning() && tokenKeys.hasValidKey());
+            () -> !warmUp.delaysReadiness() && tokenKeys.hasValidKey());
     if (config.role() == Role.REGION) {
       backend.acceptJoins(tokenKeys.getVerifier());
     }
@@ -255,7 +255,7 @@ public final class Node {
       try (Backend backend =
               StoreBackend.open(
                   config, stateDirectory, transport, tokenKeys::hasValidKey, failure::complete);
-          ApiServer server = startServer(backend)) {
+          ApiServer server = startServer(backend, hostRoutes)) {
         mayRetryStart = false;
         if (!serveUntilStopped(backend, server, failure)) {
           return;
@@ -287,13 +287,13 @@ public final class Node {
     }
   }
 
-  private ApiServer startCacheServer(CacheBackend backend)
+  private ApiServer startCacheServer(CacheBackend backend, HostRoutes routes)
       throws IOException, InterruptedException {
     backend.awaitClusterTime();
-    return startServer(backend);
+    return startServer(backend, routes);
   }
 
-  private ApiServer startServer(Backend backend) throws IOException {
+  private ApiServer startServer(Backend backend, HostRoutes routes) throws IOException {
     ApiServer server =
         new ApiServer(
             config,
@@ -301,7 +301,7 @@ public final class Node {
             tokenKeys.getVerifier(),
             backend,
             AdmissionLimits.ofThisMachine(),
-            hostRoutes);
+            routes);
     LOG.info("serving role={} {}", config.role().getWireName(), config.listeners());
     return server;
   }

@@ -37,6 +37,20 @@ public record Route(
         || path.equals("/v1/revert");
   }
 
+  /** Returns this route with an endpoint that first runs {@code prologue}. */
+  public Route withPrologue(Runnable prologue) {
+    return new Route(
+        method,
+        path,
+        requestClass,
+        parameters,
+        maxBodyBytes,
+        exchange -> {
+          prologue.run();
+          endpoint.serve(exchange);
+        });
+  }
+
   public static Route ofGet(
       String path, RequestClass requestClass, Endpoint endpoint, String... parameters) {
     return new Route("GET", path, requestClass, List.of(parameters), 0, endpoint);

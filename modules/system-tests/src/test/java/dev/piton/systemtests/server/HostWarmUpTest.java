@@ -53,12 +53,12 @@ class HostWarmUpTest {
   }
 
   @Test
-  void hostIsReadyAfterEveryRoundAndKeepsNothingOfThem() throws IOException {
+  void idleHostRunsEveryRoundAndKeepsNothingOfThem() throws IOException {
     Files.createDirectories(directory.resolve("job-1/left-by-a-killed-node"));
     startHost(80);
     CLUSTER.waitUntilReady(host);
-    assertNoFilesRemain();
     CLUSTER.waitForLogMessage(host, "warmed up: round_count=50");
+    assertNoFilesRemain();
     assertThat(api.getJson("/v1/status").get("sequence").asLong()).isZero();
     assertThat(api.getJson("/v1/status").get("upstream_requests").asLong()).isZero();
     assertThat(api.readMetric("cache_memory_bytes")).isZero();
