@@ -61,7 +61,7 @@ Large jobs are at 4 to 7 times their limit, most of it queueing for one core tha
 - **Replaced hosts.** The simulator replaces a host only after it has verified that host's earlier jobs, at the lowest priority. On a busy host that took up to 145 s, and the jobs that were due meanwhile then reached the empty host at once.
   Checkouts that began before their host's first had ended took 14 s at the median, and 38% were refused or timed out. The wait is the simulator's; the collapse of a cold host under such a burst is the product's. In a new host's first 30 s, the median was 128 ms and 10% failed.
 - **The leader's region was cut off for 10 s.** Another store led about 1.5 s after the first reads stalled, and the median land took 1.5, 0.7 and 0.3 s in the first three seconds. The cut reached the machines gradually, which let the leader hand over,
-  so this is not the worst case. After the heal, lands took 0.7 to 1.7 s for five seconds; the cause is unknown.
+  so this is not the worst case. After the heal, lands took 0.7 to 1.7 s for five seconds, [behind their own hedges](three-regions-tail.md).
 
 ### The check
 

@@ -76,3 +76,22 @@ One run at `19ae0f7b`, without delay between the stores and without other reads:
 
 The leader's processor is the limit, at about 1.1 ms a land. **Git ids ended 165,000 changesets behind,** although they keep up on the 32-core machine, and blame 505,000.
 At `2244c3f`, 1,024 writers made 7,321 lands a second with five such stores, and 6,694 with three; with the leader killed, 5,635 and a gap of 600 ms. Machines differ too much between runs to call that a regression.
+
+## The leader's profile has no peak
+
+Samples of a leader's CPU time without its compilers, with 128 writers at a load average of 170 to 190. Lands ran at a few hundred a second, so batches were small and blame ran.
+
+| Percent | Land | Draft |
+|---|---|---|
+| HTTP/2 and TLS, in and out | 15 | 10 |
+| Inserts into RocksDB's write buffers, mostly cache misses in the skip list | 11 | 11 |
+| Git ids | 9 | 17 |
+| Blame | 12 | |
+| Garbage collection | 8 | 7 |
+| RocksDB lookups of the base, the key and the last touch | 4 | 6 |
+| Compression | 2 | 2 |
+| The request log and the audit log | 3 | 1 |
+| Decoding the Raft membership, three times for each request; now once for each change | 0.5 | 0.5 |
+
+Eight such cores need 555 µs for each land, half of today's, and no single change gives over a sixth. Not built: one request for many lands from a central cache, which would remove most of the first row, and deriving Git ids on followers only.
+A cache of base changesets would save 4% of the benchmark's drafts, but only because they all share one base.

@@ -33,3 +33,9 @@ Wall time in ms with a 200 ms round trip, on a machine at a load average of 30 t
 
 The remaining 70 to 200 ms are the scan, the synced writes of the workspace's state and the quorum's write on a busy disk; they were not
 profiled. `WriteRoundTripsTest` counts the requests.
+
+## The draft comes back with its id
+
+[D34](bug-d34-commit-rerun-after-edit.md) made a commit read its draft, since its key may have named another one. That was a second request, and at a follower that had not applied the draft yet, a read index too.
+The client cannot derive the draft, whose time the leader sets. Caches now ask their upstream for a `DraftBundle`, which has the changeset and the pages of a list of up to 256 files, and verify and keep them. The commit's read is then a hit
+in its host. Stores forward drafts by the earlier request, since their leader may be of 0.6.0. `WriteRoundTripsTest` counts 1 request for a commit of 31 files.

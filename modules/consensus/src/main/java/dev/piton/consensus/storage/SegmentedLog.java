@@ -27,13 +27,16 @@ public final class SegmentedLog implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentedLog.class);
   private static final long SLOW_APPEND_MILLIS = 250;
 
+  /** Every request reads the membership, so it is decoded once. */
+  private record Configuration(StoredEntry entry, RaftConfiguration membership) {}
+
   private final Path directory;
   private final long segmentBytes;
   private final long salt;
   private final StoredEntry.Decoder decoder;
   private final Consumer<Throwable> failureHandler;
   private final NavigableMap<Long, LogSegment> segments = new ConcurrentSkipListMap<>();
-  private final NavigableMap<Long, StoredEntry> configurations = new ConcurrentSkipListMap<>();
+  private final NavigableMap<Long, Configuration> configurations = new ConcurrentSkipListMap<>();
 
   /** SOFAJRaft reads a whole recent entry for its term on every append and heartbeat. */
   private final AtomicReferenceArray<@Nullable StoredEntry> recentEntries =
@@ -78,15 +81,16 @@ public final class SegmentedLog implements AutoCloseable {
 
   private void indexEntry(StoredEntry entry) {
     long index = entry.getPosition().index();
-    if (entry.findMembership() != null) {
-      configurations.put(index, entry);
+    RaftConfiguration membership = entry.findMembership();
+    if (membership != null) {
+      configurations.put(index, new Configuration(entry, membership));
     }
     recentEntries.set((int) (index % recentEntries.length()), entry);
     lastPosition = entry.getPosition();
   }
 
   public List<StoredEntry> listConfigurations() {
-    return List.copyOf(configurations.values());
+    return configurations.values().stream().map(Configuration::entry).toList();
   }
 
   /** Returns the position of the last synced entry. */
@@ -96,11 +100,11 @@ public final class SegmentedLog implements AutoCloseable {
 
   /** Returns the last synced configuration, unless it precedes {@code minIndex}. */
   @Nullable RaftConfiguration findMembership(long minIndex) {
-    Map.Entry<Long, StoredEntry> last = configurations.lastEntry();
+    Map.Entry<Long, Configuration> last = configurations.lastEntry();
     if (last == null || last.getKey() < minIndex) {
       return null;
     }
-    return last.getValue().findMembership();
+    return last.getValue().membership();
   }
 
   public long getFirstLogIndex() {
