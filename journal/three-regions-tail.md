@@ -22,6 +22,14 @@ connection. The leader's own read needs any one of three distant stores, and so 
 | Return the tip at the read index, or apply before the commit | Not built: the data does not blame the apply |
 | Overlapping rounds alternate between two connections, and a confirmed round completes the earlier ones | Built. It adds no message, and no clock: the later round's requests were sent after those reads began |
 
+A proxy cannot show this, so three network namespaces were joined by `tun` devices and a program that delays each packet by 40 ms. Through them, a bare echo of 600 requests a second, three runs of 60 s side by side:
+
+| Connections | p50, ms | p99 | p99.9 |
+|---|---|---|---|
+| One with BBR | 81 | 122 to 126 | 153 to 154 |
+| One with Reno | 81 | 87 | 93 to 95 |
+| Two with BBR, alternating | 81 | 87 to 88 | 94 to 133 |
+
 ## Lands: 0.7 to 1.7 s for five seconds after a heal
 
 **Wrong guesses:** TCP's retransmission backoff, and leadership returning to stores that were still behind. The stores reached each other within two seconds of the heal, and leadership did not move again before the run ended.
@@ -49,3 +57,24 @@ With 500 reads of main a second, blame was not the largest part. A follower at 5
 | Compaction and flushes; applying and the log | 7%; 6% |
 
 Nearly all of the first two is waking threads. A read woke three times to look for a new leader, with a timer and an exception each; it now first waits for two round trips. An idle store takes 0.04 cores, for heartbeats and the samples of its round trips.
+
+## All of these together
+
+The same namespaces on an idle machine: 2+2+1 stores on 3 cores each, and one cache of each tier in each region. Each region reads main 600 times a second, and 50 merges a second land on 9,000 files.
+After 36 s, the leader's region loses all packets for 9 s. The versions alternated three times; the first four rows are from before the cut.
+
+| | Before | After |
+|---|---|---|
+| Read of main in a follower's region, p99, ms | 104 to 139 | 94 to 97 |
+| The same, p99.9 | 148 to 159 | 99 to 115 |
+| Read of main in the leader's region, p99 | 93 to 108 | 94 to 96 |
+| Cores: the leader; a follower that serves reads; one that serves none | 1.11 to 1.26; 0.92 to 1.03; 0.53 to 0.59 | 1.05 to 1.11; 0.84 to 0.87; 0.51 to 0.55 |
+| Median land of the healed region, ms, if due in the first second | 763 to 1,026 | 413 to 914 |
+| In the second | 186 to 348 | 280 to 319 |
+| In the third; normally about 180 | 194, 201 and 1,121 | 186 to 197 |
+| Land requests at the leader, in the first three seconds | 291 to 339 | 308 to 348 |
+
+The request threads of a follower that serves reads went from 0.28 to 0.31 cores to 0.17, which is the first wait's gain by itself. This repository's pages fit either cache.
+
+**The rule for hedges shows no gain here.** This leader had idle cores, and no cache had a second one to hedge to, so the five seconds did not occur with either version. Only a run on many machines can show that they are gone.
+The healed region's lands are normal after about 2 s, where 1.5 are required.

@@ -93,4 +93,4 @@ The rehearsals found that a land of 5,000 files made small fetches wait for over
   The next gain needs fewer operations: a second FUSE request for the end of each listing, a hash on arrival and again on each read, and one request for each file that is read.
 - The simulator takes 7% of each host, and its deletions are charged to no job.
 - Nothing moves a job from a busy host. The slowest 1% sit on a few hosts, and only the CI system's scheduler could spread them.
-- Each store spends over a core at 50 lands a second, and the first rehearsal put half of its Java time in deriving blame, which decoded a large changeset's whole file list for each file.
+- Each store spends over a core, [mostly on reads of main](three-regions-tail.md#a-stores-processor-time).
