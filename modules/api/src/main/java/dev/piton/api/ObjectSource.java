@@ -32,10 +32,7 @@ public interface ObjectSource extends TreeSource {
     fetch(wants, sink);
   }
 
-  /**
-   * Has a cache load objects that may never be read. It may leave the hash of a blob to {@link
-   * #decodeContent}.
-   */
+  /** Has a cache load objects that may never be read. */
   default void loadAhead(List<Want> wants) {
     fetch(wants, _ -> {});
   }

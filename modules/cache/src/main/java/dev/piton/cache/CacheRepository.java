@@ -180,11 +180,6 @@ public abstract sealed class CacheRepository implements Repository, AutoCloseabl
   }
 
   @Override
-  public void loadAhead(List<Want> wants) {
-    fetcher.loadAhead(wants);
-  }
-
-  @Override
   public void resumeFetch(List<Want> wants, long skipCount, Consumer<StoredObject> sink) {
     fetcher.resumeFetch(wants, skipCount, getPolicy().redactions().guardSink(sink));
   }

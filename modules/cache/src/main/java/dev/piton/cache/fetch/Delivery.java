@@ -13,11 +13,6 @@ interface Delivery {
     return false;
   }
 
-  /** Returns whether the owner reads no blob, so that only a later decode needs to hash one. */
-  default boolean defersHashing() {
-    return false;
-  }
-
   /** Records that the fetch has waited too long for {@code stream}. */
   default void leaveStream(Batch stream) {}
 

@@ -45,13 +45,6 @@ public final class Fetcher {
     new Fetch(wants).streamResponse(sink);
   }
 
-  /** Loads all of {@code wants}, and hashes only the blobs that the disk does not take. */
-  public void loadAhead(List<Want> wants) {
-    Fetch fetch = new Fetch(wants);
-    fetch.defersHashing = true;
-    fetch.streamResponse(_ -> {});
-  }
-
   /** Omits the first {@code skipCount} objects, and loads no content for them. */
   public void resumeFetch(List<Want> wants, long skipCount, Consumer<StoredObject> sink) {
     Fetch fetch = new Fetch(wants);
@@ -61,12 +54,12 @@ public final class Fetcher {
 
   /** Loads as much of {@code want} as a fetch may read ahead, which bounds a misprediction. */
   public void prefetch(Want want) {
-    new Fetch(List.of(want)).loadFirstObject();
+    new Fetch(List.of(want)).loadAhead();
   }
 
   public CachedObject readObject(ObjectId id) {
     CachedObject cached = objects.findObject(id);
-    return cached != null ? cached : new Fetch(List.of(new Want.Single(id))).loadFirstObject();
+    return cached != null ? cached : new Fetch(List.of(new Want.Single(id))).loadAhead();
   }
 
   private final class Fetch {
@@ -76,7 +69,6 @@ public final class Fetcher {
     private final Iterable<WalkStep> pendingSteps;
     private @Nullable PathSelection coldPaths;
     private @Nullable Batch leftStream;
-    private boolean defersHashing;
 
     Fetch(List<Want> wants) {
       policyState = policy.beginFetch(wants);
@@ -85,7 +77,7 @@ public final class Fetcher {
       pendingSteps = localWalk.pendingSteps;
     }
 
-    CachedObject loadFirstObject() {
+    CachedObject loadAhead() {
       FetchBuffer fetchBuffer = createBuffer();
       fillBuffer(fetchBuffer, pendingSteps, Delivery.NONE);
       return requireNonNull(fetchBuffer.findObject(requireNonNull(walker.getNextId())));
@@ -119,11 +111,6 @@ public final class Fetcher {
               @Override
               public boolean mayBlock() {
                 return true;
-              }
-
-              @Override
-              public boolean defersHashing() {
-                return defersHashing;
               }
             };
         fillBuffer(fetchBuffer, pendingSteps, delivery);

@@ -249,10 +249,7 @@ public final class ObjectLoader {
                 context.reclaimSlot();
               }
               upstream.recordObject(object);
-              response.addObject(
-                  delivery.defersHashing() && object.id() instanceof BlobId
-                      ? new CachedObject(object, null)
-                      : objects.verifyObject(object));
+              response.addObject(objects.verifyObject(object));
             };
         if (!batch.isStream) {
           source.fetch(wants, sink);

@@ -117,7 +117,7 @@ final class WindowedResponse implements AutoCloseable {
   private void passWindow(boolean isFull, boolean isSlow) {
     fetchBuffer.markStreamed();
     batch.claimFrontier(recorder.iteratePendingSteps());
-    objects.admitWalk(recorder, isBulk, !delivery.defersHashing());
+    objects.admitWalk(recorder, isBulk);
     batch.releaseClaims(fetchBuffer, false);
     hasPermit = hasPermit || (delivery.mayBlock() && streamPermits.tryAcquire());
     if ((hasPermit || isSlow || !delivery.mayBlock()) && deliverObjects()) {
@@ -161,6 +161,6 @@ final class WindowedResponse implements AutoCloseable {
     if (hasPermit) {
       streamPermits.release();
     }
-    objects.admitWalk(recorder, isBulk, !delivery.defersHashing());
+    objects.admitWalk(recorder, isBulk);
   }
 }

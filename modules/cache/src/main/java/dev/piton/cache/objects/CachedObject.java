@@ -11,7 +11,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A verified object, or a blob from or for the disk, which is hashed when it is decoded.
+ * A verified object, or a blob from the disk, which has passed only a checksum.
  *
  * @param tree the parsed form, if the object is a tree
  */

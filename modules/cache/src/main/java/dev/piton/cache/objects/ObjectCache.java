@@ -279,29 +279,26 @@ public final class ObjectCache implements AutoCloseable {
         unwritten.add(cached.object());
       }
     }
-    addObjects(added, unwritten.isEmpty() ? null : Run.ofObjects(unwritten), false, true);
+    addObjects(added, unwritten.isEmpty() ? null : Run.ofObjects(unwritten), false);
   }
 
   /**
    * Takes the objects of {@code walk} so far. The heap gets those that the disk does not take, and
-   * unless {@code isBulk}, all but blobs. Unless {@code areBlobsHashed}, it hashes those that it
-   * gets.
+   * unless {@code isBulk}, all but blobs.
    */
-  public void admitWalk(WalkRecorder walk, boolean isBulk, boolean areBlobsHashed) {
-    addObjects(walk.getObjects(), log == null ? null : walk.buildRun(log), isBulk, areBlobsHashed);
+  public void admitWalk(WalkRecorder walk, boolean isBulk) {
+    addObjects(walk.getObjects(), log == null ? null : walk.buildRun(log), isBulk);
     walk.clearObjects();
   }
 
-  private void addObjects(
-      List<CachedObject> added, @Nullable Run run, boolean isBulk, boolean areBlobsHashed) {
+  private void addObjects(List<CachedObject> added, @Nullable Run run, boolean isBulk) {
     // A disk that is smaller than the heap would evict first.
     boolean isOnDisk =
         log != null && (run == null || log.appendRun(run)) && diskBytes > memory.getCapacityBytes();
     // Parents last: a walk that found a parent early would request its children again.
     for (CachedObject cached : added.reversed()) {
-      boolean isBlob = cached.object().id() instanceof BlobId;
-      if (!isOnDisk || !(isBulk || isBlob)) {
-        addToMemory(isBlob && !areBlobsHashed ? verifyObject(cached.object()) : cached);
+      if (!isOnDisk || !(isBulk || cached.object().id() instanceof BlobId)) {
+        addToMemory(cached);
       }
       indexManifest(cached.object());
     }

@@ -231,22 +231,30 @@ class FetchTest {
     };
   }
 
+  /** The Git remote, a blob's stated size and each client's retry rely on a verified cache. */
   @ParameterizedTest
   @ValueSource(longs = {0, 16 << 20})
-  void corruptBlobThatWasLoadedAheadIsNeverDecoded(long diskBytes, @TempDir Path directory) {
-    AtomicInteger corruptCount = new AtomicInteger(1);
-    InMemoryRepository damaging = createDamagingOrigin(corruptCount);
+  void corruptBlobThatIsLoadedAheadIsNotCached(long diskBytes, @TempDir Path directory) {
     StoredObject blob = StoredObject.create(ObjectKind.BLOB, new byte[] {1, 2, 3});
-    damaging.putObjects(InMemoryRepository.ADMIN, List.of(blob));
+    byte[] emptyEncoding = StoredObject.create(ObjectKind.BLOB, new byte[0]).encoded();
+    AtomicInteger requestCount = new AtomicInteger();
+    InMemoryRepository damaging =
+        new InMemoryRepository() {
+          @Override
+          public void fetch(List<Want> wants, Consumer<StoredObject> sink) {
+            sink.accept(
+                requestCount.getAndIncrement() == 0
+                    ? new StoredObject(blob.id(), emptyEncoding)
+                    : blob);
+          }
+        };
     try (HostCache host =
         HostCache.open(damaging, new CacheOptions(1 << 20, directory, diskBytes))) {
       host.loadAhead(List.of(new Want.Single(blob.id())));
-      // Only the heap's copy is hashed on arrival, and therefore fetched again.
-      assertThat(corruptCount).hasValue(diskBytes == 0 ? -1 : 0);
 
-      assertThat(host.decodeContent(host.readObject(blob.id()))).containsExactly(1, 2, 3);
+      assertThat(host.findBlob((BlobId) blob.id()).sizeBytes()).isEqualTo(3);
       assertThat(host.readObject(blob.id()).decode()).containsExactly(1, 2, 3);
-      assertThat(corruptCount).hasValue(-1);
+      assertThat(requestCount).hasValue(2);
     }
   }
 
