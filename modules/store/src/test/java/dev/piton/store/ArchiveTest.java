@@ -232,8 +232,7 @@ class ArchiveTest {
     waitUntil(() -> findRestoredTip().equals(Optional.of(cluster.getLeader().readMain())));
   }
 
-  @Test
-  void pruningKeepsWhatTheLastExpiredCheckpointNeeds() throws IOException {
+  private void startPruningCluster(Duration retention) throws IOException {
     cluster.close();
     bucket = new FaultyBucket(directory.resolve("pruned"));
     cluster =
@@ -241,9 +240,31 @@ class ArchiveTest {
             directory.resolve("other"),
             1,
             0,
-            new BucketOptions(() -> bucket, "epoch", false, Duration.ZERO));
+            new BucketOptions(() -> bucket, "epoch", false, retention));
     landFiles(1);
     waitUntilArchived();
+  }
+
+  @Test
+  void pruningMeasuresTheRetentionByTheClockOfTheMajority() throws IOException {
+    startPruningCluster(Duration.ofDays(3));
+    landAroundCheckpoint();
+    List<String> expiredKeys = listKeys("/checkpoints/");
+    landAroundCheckpoint();
+    cluster.clockSkew = Duration.ofDays(-2);
+    landAroundCheckpoint(); // It would be expired too if it had the leader's time.
+    cluster.clockSkew = Duration.ofDays(-4);
+
+    waitUntil(() -> {
+      cluster.getLeader().findArchiver().orElseThrow().requestScrub();
+      return Collections.disjoint(listKeys("/checkpoints/"), expiredKeys);
+    });
+    assertThat(restore(8L).sequence()).isEqualTo(8);
+  }
+
+  @Test
+  void pruningKeepsWhatTheLastExpiredCheckpointNeeds() throws IOException {
+    startPruningCluster(Duration.ZERO);
     List<String> expiredKeys = new ArrayList<>(listKeys("/log/"));
     landAroundCheckpoint();
     expiredKeys.addAll(listKeys("/checkpoints/"));

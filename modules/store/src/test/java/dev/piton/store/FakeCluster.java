@@ -41,6 +41,9 @@ final class FakeCluster implements AutoCloseable {
   private volatile int lastVoterRelease = ReplicatedLog.CURRENT_RELEASE;
   volatile boolean isLogFull;
 
+  /** How far every store finds its clock ahead of the majority's. */
+  volatile Duration clockSkew = Duration.ZERO;
+
   /** The entries that {@link ReplicatedLog#readAppliedEntries} no longer returns. */
   volatile long droppedEntryCount;
 
@@ -332,7 +335,7 @@ final class FakeCluster implements AutoCloseable {
 
     @Override
     public Optional<Duration> findClockSkew() {
-      return Optional.of(Duration.ZERO);
+      return Optional.of(clockSkew);
     }
 
     @Override

@@ -4,6 +4,7 @@ import dev.piton.api.Deadline;
 import dev.piton.api.Policy;
 import dev.piton.io.FileOperations;
 import dev.piton.model.CorruptDataException;
+import dev.piton.store.replication.LogClient;
 import dev.piton.store.replication.StoreStateMachine;
 import dev.piton.store.storage.CheckpointFiles;
 import dev.piton.store.storage.DatabaseMerge;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,7 @@ final class ArchiveMaintenance {
   private final ArchivedHistory history;
   private final Storage storage;
   private final StoreStateMachine machine;
+  private final LogClient logClient;
   private final Path workDirectory;
   private final ArchiveScrubber scrubber;
   private final @Nullable ArchivePruner pruner;
@@ -41,12 +44,14 @@ final class ArchiveMaintenance {
       LogUploader uploader,
       Storage storage,
       StoreStateMachine machine,
+      LogClient logClient,
       Path workDirectory,
       @Nullable Duration retention) {
     this.uploader = uploader;
     this.history = uploader.getHistory();
     this.storage = storage;
     this.machine = machine;
+    this.logClient = logClient;
     this.workDirectory = workDirectory;
     this.scrubber = new ArchiveScrubber(uploader);
     this.pruner = retention == null ? null : new ArchivePruner(history, retention);
@@ -86,8 +91,9 @@ final class ArchiveMaintenance {
       return;
     }
     nextScrub = Deadline.after(SCRUB_INTERVAL);
-    if (isIntact && pruner != null) {
-      pruner.pruneHistory(uploader::isCheckpointDue);
+    Instant now = logClient.findMajorityTime().orElse(null);
+    if (isIntact && pruner != null && now != null) {
+      pruner.pruneHistory(now, uploader::isCheckpointDue);
     }
   }
 
@@ -112,7 +118,8 @@ final class ArchiveMaintenance {
     FileOperations.deleteRecursively(workDirectory);
     try {
       machine.saveCheckpoint(workDirectory);
-      long timeMillis = System.currentTimeMillis();
+      // A time that is too early would expire the checkpoints before this one.
+      long timeMillis = logClient.readUploadTime().toEpochMilli();
       DatabaseMerge.State state = DatabaseMerge.readState(workDirectory);
       Map<String, SealedFile> sealedFiles =
           CheckpointFiles.readCatalog(workDirectory).listFiles().stream()

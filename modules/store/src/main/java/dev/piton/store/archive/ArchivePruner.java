@@ -3,6 +3,7 @@ package dev.piton.store.archive;
 import dev.piton.model.CorruptDataException;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -31,9 +32,13 @@ final class ArchivePruner {
     this.retention = retention;
   }
 
-  /** Ends early, and continues in the next call, once {@code isPreempted} holds. */
-  void pruneHistory(BooleanSupplier isPreempted) throws IOException {
-    long expiryMillis = System.currentTimeMillis() - retention.toMillis();
+  /**
+   * Ends early, and continues in the next call, once {@code isPreempted} holds.
+   *
+   * @param now confirmed by a majority of the stores, since no deletion can be undone
+   */
+  void pruneHistory(Instant now, BooleanSupplier isPreempted) throws IOException {
+    long expiryMillis = now.minus(retention).toEpochMilli();
     List<String> checkpointKeys = history.listCheckpointKeys();
     Set<String> retainedKeys = new HashSet<>();
     for (int position = 0; position < checkpointKeys.size(); position++) {
