@@ -53,6 +53,14 @@ public interface GitIndex {
     return null;
   }
 
+  /**
+   * Returns the changeset of a commit that the cache {@code repository} has in memory, also in an
+   * outage. That of main replaces that of an imported tag or branch, if the stores respond in time.
+   */
+  default @Nullable ChangesetId findCachedChangeset(Repository repository, GitId id) {
+    return null;
+  }
+
   /** As {@link #findObjects}, for all of any number of {@code ids}. */
   default List<GitObject> findAllObjects(List<GitId> ids, Absence absence) {
     List<GitObject> objects = new ArrayList<>(ids.size());

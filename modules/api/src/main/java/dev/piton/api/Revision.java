@@ -88,11 +88,9 @@ public sealed interface Revision {
     private ChangesetId resolveCommit(Repository repository) {
       GitId id = GitId.findValid(commit);
       GitIndex index = repository.getGitIndex();
-      GitObject object = id == null ? null : index.peekObject(id);
-      if (object instanceof GitObject.Commit cached
-          && cached.changeset() != null
-          && !cached.isImportedOffMain(repository)) {
-        return cached.changeset();
+      ChangesetId cached = id == null ? null : index.findCachedChangeset(repository, id);
+      if (cached != null) {
+        return cached;
       }
       try {
         return repository.resolveGitCommit(commit);

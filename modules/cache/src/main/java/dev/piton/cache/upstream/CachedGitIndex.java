@@ -2,10 +2,15 @@ package dev.piton.cache.upstream;
 
 import dev.piton.api.GitIndex;
 import dev.piton.api.GitObject;
+import dev.piton.api.Repository;
 import dev.piton.model.ChangesetId;
+import dev.piton.model.ErrorCode;
+import dev.piton.model.GitCommitId;
+import dev.piton.model.PitonException;
 import dev.piton.model.TreeId;
 import dev.piton.model.git.GitId;
 import dev.piton.model.git.GitIdList;
+import dev.piton.query.read.OptionalLookups;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.LongStream;
@@ -17,6 +22,7 @@ public final class CachedGitIndex implements GitIndex {
   private static final int LIST_HEAP_BYTES = 200;
 
   private final Upstream upstream;
+  private final OptionalLookups mainLookups = new OptionalLookups("a commit's changeset on main");
   private final BatchResultCache<ChangesetId, GitObject> commitsByChangeset;
   private final BatchResultCache<ChangesetId, GitId> commitIds;
   private final BatchResultCache<Long, GitObject> commitsBySequence;
@@ -89,6 +95,32 @@ public final class CachedGitIndex implements GitIndex {
   @Override
   public @Nullable GitObject peekObject(GitId id) {
     return objects.peekResult(id);
+  }
+
+  @Override
+  public @Nullable ChangesetId findCachedChangeset(Repository repository, GitId id) {
+    if (!(peekObject(id) instanceof GitObject.Commit commit) || commit.changeset() == null) {
+      return null;
+    }
+    ChangesetId cached = commit.changeset();
+    if (!commit.isImportedOffMain(repository)) {
+      return cached;
+    }
+    return mainLookups
+        .startLookup(() -> resolveOnMain(repository, id, cached))
+        .get()
+        .orElse(cached);
+  }
+
+  private static ChangesetId resolveOnMain(Repository repository, GitId id, ChangesetId fallback) {
+    try {
+      return repository.resolveGitCommit(new GitCommitId(id.toString()));
+    } catch (PitonException e) {
+      if (e.getCode() != ErrorCode.NOT_FOUND) {
+        throw e;
+      }
+      return fallback;
+    }
   }
 
   /** Drops every result. */

@@ -184,7 +184,8 @@ public final class Archiver implements AutoCloseable {
     }
     if (maintenance == null || maintenance.getUploader() != current) {
       maintenance =
-          new ArchiveMaintenance(current, storage, machine, logClient, workDirectory, options.retention());
+          new ArchiveMaintenance(
+              current, storage, machine, logClient, workDirectory, options.retention());
     }
     maintenance.runDueWork(isScrubRequested.getAndSet(false));
   }
