@@ -163,7 +163,8 @@ static int read_attributes(int directory, struct buffer *reply) {
   ioctl(directory, FS_IOC_FSGETXATTR, &project);
   append_bytes(reply, (uint32_t[]){(uint32_t)flags, project.fsx_projid}, 2 * sizeof(uint32_t));
   char names[XATTR_LIST_MAX];
-  ssize_t names_size = flistxattr(directory, names, sizeof names);
+  /* The kernel allocates as much as the buffer has, and most directories have no attribute. */
+  ssize_t names_size = flistxattr(directory, NULL, 0) == 0 ? 0 : flistxattr(directory, names, sizeof names);
   for (char *name = names; name - names < names_size; name += strlen(name) + 1) {
     append_bytes(reply, name, strlen(name) + 1);
     ssize_t size = fgetxattr(directory, name, reserve_bytes(reply, XATTR_SIZE_MAX), XATTR_SIZE_MAX);

@@ -67,6 +67,10 @@ public final class JobScheduler {
     return addJob(0);
   }
 
+  public static @Nullable Job findCurrentJob() {
+    return CURRENT.isBound() ? CURRENT.get() : null;
+  }
+
   /** Reports an estimate of the remaining work of the current job, if there is one. */
   public static void expectWork(long sizeBytes) {
     if (CURRENT.isBound()) {
@@ -123,7 +127,7 @@ public final class JobScheduler {
     isBusyWithSmallJobs = false;
   }
 
-  /** One command. Its methods are for that command's thread. */
+  /** One command. Its methods other than {@link #isSmall} are for that command's thread. */
   public final class Job implements AutoCloseable {
     private final long id;
     private long expectedBytes;
@@ -137,10 +141,17 @@ public final class JobScheduler {
       this.id = id;
     }
 
+    public boolean isSmall() {
+      synchronized (JobScheduler.this) {
+        return computeRank() < 0;
+      }
+    }
+
     /** A job that has exceeded its estimate, or has none, probably needs as much again. */
     private long computeRank() {
-      boolean isSmall = doneBytes + Math.max(0, expectedBytes) <= SMALL_JOB_BYTES;
-      return isSmall ? -1 : Math.abs(expectedBytes);
+      return doneBytes + Math.max(0, expectedBytes) <= SMALL_JOB_BYTES
+          ? -1
+          : Math.abs(expectedBytes);
     }
 
     void expectWork(long sizeBytes) {

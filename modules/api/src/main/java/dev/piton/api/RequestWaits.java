@@ -42,8 +42,7 @@ public final class RequestWaits {
     RequestWaits waits = CURRENT.get();
     waits.isWaiting = true;
     // While a job waits for its client, that client probably needs a core.
-    JobScheduler.Job job =
-        cause != Cause.CLIENT && JobScheduler.CURRENT.isBound() ? JobScheduler.CURRENT.get() : null;
+    JobScheduler.Job job = cause == Cause.CLIENT ? null : JobScheduler.findCurrentJob();
     if (job != null) {
       job.setBlocked(true);
     }

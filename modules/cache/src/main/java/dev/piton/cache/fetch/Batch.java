@@ -1,6 +1,7 @@
 package dev.piton.cache.fetch;
 
 import dev.piton.api.Deadline;
+import dev.piton.api.JobScheduler;
 import dev.piton.api.WalkStep;
 import dev.piton.cache.objects.CachedObject;
 import dev.piton.cache.upstream.SharedLoads;
@@ -52,6 +53,7 @@ final class Batch {
   /** Whether its owner's client may delay it. */
   volatile boolean isPaced;
 
+  private final JobScheduler.@Nullable Job owner = JobScheduler.findCurrentJob();
   private final Map<LoadKey, Load> loads;
   private final Map<ObjectId, Load> claims = new ConcurrentHashMap<>();
   private final Duration stallTimeout;
@@ -67,6 +69,12 @@ final class Batch {
     this.group = group;
     this.stallTimeout = stallTimeout;
     stallTime = Deadline.after(stallTimeout);
+  }
+
+  /** Returns whether the calling thread's job is small, and the owner a job that pauses for it. */
+  boolean hasLargerOwner() {
+    JobScheduler.Job job = JobScheduler.findCurrentJob();
+    return job != null && owner != null && job.isSmall() && !owner.isSmall();
   }
 
   /** Claims {@code id} and returns null, or returns the claim that exists. */

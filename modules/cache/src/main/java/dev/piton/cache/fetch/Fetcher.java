@@ -105,7 +105,7 @@ public final class Fetcher {
 
               @Override
               public boolean hasLeftStream(Batch stream) {
-                return stream.equals(leftStream);
+                return stream.equals(leftStream) || stream.hasLargerOwner();
               }
 
               @Override

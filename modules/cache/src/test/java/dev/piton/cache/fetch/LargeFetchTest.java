@@ -10,8 +10,10 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.api.Deadline;
+import dev.piton.api.JobScheduler;
 import dev.piton.api.Repository;
 import dev.piton.api.RequestContext;
+import dev.piton.api.RequestWaits;
 import dev.piton.api.Tip;
 import dev.piton.api.Want;
 import dev.piton.cache.CacheOptions;
@@ -181,29 +183,67 @@ class LargeFetchTest {
     }
   }
 
+  /** Returns an upstream whose first response stalls after one window. */
+  private InMemoryRepository createStallingUpstream(
+      AtomicInteger requestCount, CountDownLatch stallStart, CountDownLatch stallEnd) {
+    return new InMemoryRepository() {
+      @Override
+      public void fetch(List<Want> wants, Consumer<StoredObject> sink) {
+        boolean isFirst = requestCount.getAndIncrement() == 0;
+        AtomicInteger objectCount = new AtomicInteger();
+        origin.fetch(
+            wants,
+            object -> {
+              // One window has passed, and the rest of src/m0 is claimed.
+              if (isFirst && objectCount.incrementAndGet() == 150) {
+                stallStart.countDown();
+                awaitLatch(stallEnd);
+              }
+              sink.accept(object);
+            });
+      }
+    };
+  }
+
+  @Test
+  void smallJobNeverWaitsForTheStreamOfALargeJob() throws Exception {
+    CountDownLatch stallStart = new CountDownLatch(1);
+    CountDownLatch stallEnd = new CountDownLatch(1);
+    InMemoryRepository upstream = createStallingUpstream(new AtomicInteger(), stallStart, stallEnd);
+    Tip tip = origin.landFiles(createLargeFiles(1000, 1, random));
+    try (HostCache host = HostCache.open(upstream, new CacheOptions(1 << 20, directory, 1 << 30));
+        JobScheduler.Job large = JobScheduler.SHARED.beginJob();
+        JobScheduler.Job small = JobScheduler.SHARED.beginJob()) {
+      FutureTask<?> stream =
+          new FutureTask<>(() ->
+              ScopedValue.where(JobScheduler.CURRENT, large)
+                  .call(() -> {
+                    JobScheduler.expectWork(1 << 30);
+                    return fetchIds(host, createWalk(tip, "src"));
+                  }));
+      Thread.startVirtualThread(stream);
+      awaitLatch(stallStart);
+
+      Want walk = createWalk(tip, "src/m0/p6", "src/m0/p7", "src/m0/p8", "src/m0/p9");
+      RequestWaits waits = new RequestWaits();
+      List<ObjectId> ids =
+          ScopedValue.where(JobScheduler.CURRENT, small)
+              .where(RequestWaits.CURRENT, waits)
+              .call(() -> fetchIds(host, walk));
+
+      stallEnd.countDown();
+      stream.get();
+      assertThat(ids).isEqualTo(fetchIds(origin, walk));
+      assertThat(waits.getNanos(RequestWaits.Cause.UPSTREAM)).isZero();
+    }
+  }
+
   @Test
   void smallRequestLeavesASlowStreamOnceAndLoadsTheRestTogether() throws Exception {
     CountDownLatch stallStart = new CountDownLatch(1);
     CountDownLatch stallEnd = new CountDownLatch(1);
     AtomicInteger requestCount = new AtomicInteger();
-    InMemoryRepository upstream =
-        new InMemoryRepository() {
-          @Override
-          public void fetch(List<Want> wants, Consumer<StoredObject> sink) {
-            boolean isFirst = requestCount.getAndIncrement() == 0;
-            AtomicInteger objectCount = new AtomicInteger();
-            origin.fetch(
-                wants,
-                object -> {
-                  // One window has passed, and the rest of src/m0 is claimed.
-                  if (isFirst && objectCount.incrementAndGet() == 150) {
-                    stallStart.countDown();
-                    awaitLatch(stallEnd);
-                  }
-                  sink.accept(object);
-                });
-          }
-        };
+    InMemoryRepository upstream = createStallingUpstream(requestCount, stallStart, stallEnd);
     RequestContext smallRequest =
         new RequestContext() {
           @Override
