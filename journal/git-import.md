@@ -102,3 +102,15 @@ a batch is compared with Git in groups of 32 commits on several threads, and the
 
 The loads differ, so this shows no gain by itself, and 680 commits/s miss the 1,000 required. What stands in the way: each batch still lands and is checked before the next; the store derives Git ids at half the
 rate of the lands, and the archive waits for them; and each tag starts new threads, readers and a cache of uploaded blobs. Overlapping a check with the next land would make a resumed import check two batches.
+
+## Overlapping checks, and tags in full batches
+
+| Change | Reason |
+|---|---|
+| A batch is compared with Git while the next lands | They were serial. A resumed import now checks two batches |
+| The tag with the longest history off main goes first | It brings the commits of its branch's earlier tags in full batches. Failures there are ignored, and recur for each tag that they concern |
+| Commits off main are archived after their changesets are stored | The archive then needs no copy of their trees. RocksDB's objects shrank from 190 to 96 MB, which is why the archive's blobs still are not sealed |
+
+One run of Django into one store, on 20 cores at a load average of 47, without an AOT cache: main had landed within 25 s, or over 1,370 commits/s. With Git ids, the archive and 528 tags,
+the 52,329 commits took 55.7 s, or 940 a second. A clone had the source's refs and passed `git fsck --connectivity-only`. The earlier 222 s were at a load of 120, and Git ids are now derived in parallel too,
+so **no change was timed by itself**. Over half of the time is now after main's last land: the archive, and the branches of tags one after another.

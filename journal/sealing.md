@@ -45,14 +45,23 @@ Django on one store, single runs at a load average of 80 to 190 on 32 cores. Siz
 | `verify`, against `verify --full`, main alone | | 4.0 s against 9.0 s | |
 | Lands and reads while sealing | | Not measured | Within 10% |
 
+A later run with tags, on six shared cores and without an AOT cache:
+
+| | First | After one land |
+|---|---|---|
+| Database, against Git's 294 MB | 316 MB, 1.07 × | |
+| `store compact` | 81 s | 2.7 s; it was 111 |
+| `verify` | 15.0 s | 1.7 s |
+| `backup` | 24.3 s and 313 MB | 2.2 s and 89 KB: 0.09 × the time, missed |
+
+A compaction now leaves growth of under a 64th of the last range loose. Beginning a new range for it was built first, and failed the test that packs depend on main alone:
+a store that missed the compaction would have had other bounds for ever. A routine `verify` trusts unchanged files for a week, as a backup does, but still reads every upload's key for its digest.
+
 ## What stands in the way
 
 | Obstacle | Next step |
 |---|---|
-| The column `git` takes 146 MB, twice the packs. It has 20 bytes for each entry of each tree, under random keys. Without it, the two sizes are 1.2 × | Delete the `l` record of a sealed tree unless it has rejected entries, and rebuild it from the `b` and `t` records when a clone asks |
 | Git's original trees and commits, which the archive keeps as uploads, are never sealed | Add the archive's blobs to a range |
-| A routine `verify` still reads the tip and rebuilds every index | Rebuild only after a verified sequence |
-| `store compact` writes the whole last range again for one new changeset: 111 s for Django. Half of the sealer's samples were reads of the old packs, which compress each object again | Read uncompressed content there, or begin a new range when little is new |
 | A miss reads one block of each range's index: 1,800 after five years of the brief's load | Merge the indexes of full ranges |
 | A day's range has few versions of each file in a large repository | Seal a month's ranges again as one. The replacement of the last range is already that operation |
 | A repair stores a damaged range loose before it seals it again, which can take 14 times its space | Seal in the repair |
