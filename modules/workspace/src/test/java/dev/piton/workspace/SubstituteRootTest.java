@@ -12,6 +12,8 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,6 +35,24 @@ class SubstituteRootTest extends WorkspaceFixture {
         calls);
   }
 
+  /** Returns the files that a second kill would leave, before each rename of a checkout. */
+  private Set<Map<String, String>> observeNextCheckout() {
+    Set<Map<String, String>> visibleFiles = ConcurrentHashMap.newKeySet();
+    checkOutMain(
+        (call, first, second, third, fourth, fifth) -> {
+          try {
+            if (call == SystemCalls.Call.RENAMEAT2) {
+              visibleFiles.add(readFiles());
+            }
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+          return SystemCalls.getNative().invoke(call, first, second, third, fourth, fifth);
+        },
+        false);
+    return visibleFiles;
+  }
+
   private Object readMode(String path) throws IOException {
     return Files.getAttribute(getRoot().resolve(path), "unix:mode");
   }
@@ -52,7 +72,7 @@ class SubstituteRootTest extends WorkspaceFixture {
 
       assertThat(readFiles()).as("call %d", callIndex).isIn(oldFiles, newFiles);
       assertThat(readMode("d")).isEqualTo(040710);
-      checkOutMain(SystemCalls.getNative(), false);
+      assertThat(observeNextCheckout()).as("call %d", callIndex).isSubsetOf(oldFiles, newFiles);
       assertThat(readFiles()).as("call %d", callIndex).isEqualTo(newFiles);
       assertThat(listNames(parent)).containsExactly("workspace");
     }
@@ -71,7 +91,9 @@ class SubstituteRootTest extends WorkspaceFixture {
       wasReached = failpoint.runCommand(() -> checkOutMain(failpoint, true));
 
       assertThat(readFiles()).as("call %d", callIndex).isIn(Map.of(), VERSIONS.getFirst());
-      checkOutMain(SystemCalls.getNative(), false);
+      assertThat(observeNextCheckout())
+          .as("call %d", callIndex)
+          .isSubsetOf(Map.of(), VERSIONS.getFirst());
       assertThat(readFiles()).as("call %d", callIndex).isEqualTo(VERSIONS.getFirst());
       assertThat(listNames(parent)).as("call %d", callIndex).containsExactly("workspace");
     }

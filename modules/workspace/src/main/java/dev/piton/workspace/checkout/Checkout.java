@@ -208,7 +208,7 @@ public final class Checkout {
           transaction.commitDiscardingAll();
           workspace.checkRemovals();
         } else {
-          transaction.recordIntent(false, false, _ -> {});
+          transaction.prepareIntent(false, _ -> {});
           if (request.isInPlace()
               || !new SubstituteRoot(workspace, transaction).tryPublishAll(parent, name)) {
             transaction.applyIntent();

@@ -30,7 +30,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
- * Applies a transaction, whose intent is recorded, behind a substitute; see {@link RootExchange}. A
+ * Applies a transaction, whose intent is prepared, behind a substitute; see {@link RootExchange}. A
  * kill can make the substitute permanent, so it has a link to every file of the result, and every
  * directory's access. The methods that publish return false, having changed nothing, if there can
  * be no such substitute. Not thread-safe.

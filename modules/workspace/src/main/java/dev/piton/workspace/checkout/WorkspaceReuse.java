@@ -302,8 +302,7 @@ final class WorkspaceReuse {
           scope == null
               ? startNanos
               : FileLinks.identifyFiles(workspace, transaction.getStaging(), plan.incoming, staged);
-      transaction.recordIntent(
-          false,
+      transaction.prepareIntent(
           plan.isWritable() && !untracked.overlapsIncoming(),
           writer -> plan.outgoing.forEach(writer::appendEntry));
       boolean isSubstituted = false;

@@ -42,6 +42,7 @@ public final class Transaction implements AutoCloseable {
 
   private final LockedWorkspace workspace;
   private final Directory staging;
+  private boolean isDurable;
 
   public Transaction(LockedWorkspace workspace) {
     this.workspace = workspace;
@@ -92,26 +93,29 @@ public final class Transaction implements AutoCloseable {
    * isDurable} the intent survives a power failure, which only a workspace with local edits needs.
    */
   public void commit(boolean isDurable, Consumer<IndexWriter> outgoing) {
-    recordIntent(isDurable, false, outgoing);
+    this.isDurable = isDurable;
+    prepareIntent(false, outgoing);
     applyIntent();
   }
 
   /**
-   * The first half of {@link #commit}, which changes no file of the workspace yet. With {@code
+   * The first half of {@link #commit}. A kill still discards the transaction, since the next
+   * command would apply it in place, without the substitute that may be linked now. With {@code
    * isChecked}, the caller has seen that the user owns every directory that changes, and that no
    * path is a mount point.
    */
-  public void recordIntent(boolean isDurable, boolean isChecked, Consumer<IndexWriter> outgoing) {
-    writeIntent(isDurable, outgoing);
+  public void prepareIntent(boolean isChecked, Consumer<IndexWriter> outgoing) {
+    writeIntent(outgoing);
     if (!isChecked) {
       OutgoingFiles.checkRemovable(workspace, staging);
       IncomingFiles.checkInstallable(staging, workspace.getRoot());
     }
-    enterPhase(REMOVING, isDurable);
+    beginCommit();
   }
 
   /** An interrupt, which may end the hashing of an outgoing file, takes effect afterwards. */
   public void applyIntent() {
+    enterPhase(REMOVING);
     try {
       finishPhases(workspace, false);
     } catch (RuntimeException e) {
@@ -132,8 +136,9 @@ public final class Transaction implements AutoCloseable {
    */
   public boolean tryCommitByExchange(RepositoryPath path, Consumer<IndexWriter> displaced) {
     SubtreeExchange exchange = SubtreeExchange.recordIntent(staging, path);
-    writeIntent(false, displaced);
-    enterPhase(EXCHANGING, false);
+    writeIntent(displaced);
+    beginCommit();
+    enterPhase(EXCHANGING);
     try {
       exchange.swapPaths(staging, workspace.getRoot());
     } catch (SystemCallException e) {
@@ -147,7 +152,7 @@ public final class Transaction implements AutoCloseable {
     return true;
   }
 
-  private void writeIntent(boolean isDurable, Consumer<IndexWriter> outgoing) {
+  private void writeIntent(Consumer<IndexWriter> outgoing) {
     try (Directory intent = staging.openDirectory(Layout.METADATA);
         IndexWriter writer = createOutgoing(intent)) {
       outgoing.accept(writer);
@@ -163,9 +168,12 @@ public final class Transaction implements AutoCloseable {
     }
   }
 
-  private void enterPhase(String phase, boolean isDurable) {
+  private void beginCommit() {
     WorkspaceException.checkNotInterrupted();
     workspace.getRoot().beginCommit();
+  }
+
+  private void enterPhase(String phase) {
     workspace
         .getMetadata()
         .renameChild(STAGING, workspace.getMetadata(), phase, RenameMode.REPLACE);
