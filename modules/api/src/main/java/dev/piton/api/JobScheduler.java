@@ -40,6 +40,12 @@ public final class JobScheduler {
   /** Ensures progress, well within the stall timeouts of the job and of the upstream. */
   static final long MAX_PAUSE_NANOS = Duration.ofMillis(250).toNanos();
 
+  /** A job whose pauses add up to this is starved. Steps alone would write 64 files a second. */
+  static final long STARVATION_NANOS = Duration.ofSeconds(5).toNanos();
+
+  /** The extra work of all starved jobs together in each {@link #MAX_PAUSE_NANOS}. */
+  static final long MAX_STARVED_STEP_BYTES = 4 << 20;
+
   /**
    * The host cannot see whether a job's process computes or waits. So a job counts as runnable for
    * a lease, which its work extends at the rate of a slow machine. A job with a slow reader or a
@@ -55,11 +61,13 @@ public final class JobScheduler {
   private final NavigableSet<Job> jobs =
       new TreeSet<>(Comparator.comparingLong(Job::computeRank).thenComparingLong(job -> job.id));
   private long nextId;
+  private long lastGrantNanos;
   private volatile boolean isBusyWithSmallJobs;
 
   JobScheduler(int maxRunningCount, LongSupplier clock) {
     this.maxRunningCount = maxRunningCount;
     this.clock = clock;
+    lastGrantNanos = clock.getAsLong();
   }
 
   /** Adds a job of unknown size, which is the smallest until it proves otherwise. */
@@ -107,6 +115,14 @@ public final class JobScheduler {
     return job;
   }
 
+  /** Returns the extra work for starved jobs that has accrued since the last call. */
+  private synchronized long grantStarvedBytes() {
+    long nowNanos = clock.getAsLong();
+    long elapsedNanos = Math.min(nowNanos - lastGrantNanos, MAX_PAUSE_NANOS);
+    lastGrantNanos = nowNanos;
+    return MAX_STARVED_STEP_BYTES * elapsedNanos / MAX_PAUSE_NANOS;
+  }
+
   /** Resumes the paused jobs that are among the first runnable ones. */
   private synchronized void resumeJobs() {
     long nowNanos = clock.getAsLong();
@@ -136,6 +152,8 @@ public final class JobScheduler {
     private long leaseEndNanos = clock.getAsLong() + START_LEASE_NANOS;
     private volatile @Nullable Thread pausedThread;
     private long stepBytes;
+    private long extraStepBytes;
+    private long pausedNanos;
 
     private Job(long id) {
       this.id = id;
@@ -160,7 +178,8 @@ public final class JobScheduler {
 
     void beginWork(long sizeBytes) {
       stepBytes += sizeBytes;
-      if (stepBytes >= STEP_BYTES) {
+      if (stepBytes >= STEP_BYTES + extraStepBytes) {
+        extraStepBytes = 0;
         updateWork(doneBytes + stepBytes, expectedBytes - stepBytes);
         awaitTurn();
       }
@@ -208,10 +227,13 @@ public final class JobScheduler {
           }
         }
       }
+      long durationNanos = clock.getAsLong() - startNanos;
+      pausedNanos += durationNanos;
+      if (pausedNanos >= STARVATION_NANOS) {
+        extraStepBytes = grantStarvedBytes();
+      }
       if (RequestWaits.CURRENT.isBound()) {
-        RequestWaits.CURRENT
-            .get()
-            .addNanos(RequestWaits.Cause.ADMISSION, clock.getAsLong() - startNanos);
+        RequestWaits.CURRENT.get().addNanos(RequestWaits.Cause.ADMISSION, durationNanos);
       }
     }
 

@@ -2,13 +2,17 @@ package dev.piton.api;
 
 import static dev.piton.api.JobScheduler.LARGE_JOB_BYTES;
 import static dev.piton.api.JobScheduler.MAX_PAUSE_NANOS;
+import static dev.piton.api.JobScheduler.MAX_STARVED_STEP_BYTES;
 import static dev.piton.api.JobScheduler.START_LEASE_NANOS;
+import static dev.piton.api.JobScheduler.STARVATION_NANOS;
 import static dev.piton.api.JobScheduler.STEP_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.api.JobScheduler.Job;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -158,6 +162,34 @@ class JobSchedulerTest {
     step = startPausedStep(large);
     small.close();
     step.join();
+  }
+
+  @Test
+  void starvedJobsShareOneLongerStepForEachLongestPause() throws InterruptedException {
+    Job first = beginJob(2 * LARGE_JOB_BYTES);
+    Job second = beginJob(2 * LARGE_JOB_BYTES);
+    Job small = beginJob(SMALL_BYTES);
+    List<Thread> steps = List.of(startPausedStep(first), startPausedStep(second));
+    synchronized (scheduler) {
+      nowNanos.set(STARVATION_NANOS);
+      small.setBlocked(false);
+    }
+    for (Thread step : steps) {
+      step.join();
+    }
+
+    steps = Stream.of(first, second).map(JobSchedulerTest::startLongerStep).toList();
+
+    while (steps.stream()
+        .anyMatch(step -> step.isAlive() && !(LockSupport.getBlocker(step) instanceof Job))) {
+      Thread.sleep(1);
+    }
+    assertThat(steps).filteredOn(Thread::isAlive).hasSize(1);
+    List.of(small, first, second).forEach(Job::close);
+  }
+
+  private static Thread startLongerStep(Job job) {
+    return Thread.ofPlatform().daemon().start(() -> job.beginWork(MAX_STARVED_STEP_BYTES));
   }
 
   @Test
