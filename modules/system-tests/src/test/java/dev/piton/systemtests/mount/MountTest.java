@@ -2,6 +2,7 @@ package dev.piton.systemtests.mount;
 
 import static dev.piton.systemtests.mount.JobContainer.UNPRIVILEGED_ID;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.piton.io.FileOperations;
 import dev.piton.systemtests.harness.Distribution;
@@ -199,6 +200,7 @@ class MountTest {
 
   @Test
   void namedPathsReachTheKernelWithoutBeingRead() {
+    assumeTrue(Runtime.getRuntime().availableProcessors() > 2, "readahead needs a spare core");
     Map<String, String> files = new HashMap<>();
     for (int index = 0; index < 300; index++) {
       files.put("named/%d/%d".formatted(index % 2, index), "named" + index + "\n");
