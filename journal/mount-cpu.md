@@ -2,7 +2,7 @@
 
 ## Problem
 
-On [500 machines](where-the-time-goes.md) the hosts were 68% busy, mostly with mounted jobs. The aim was to halve the cost of one host's share. **It fell by 12%, and that of its mounts by 18%.**
+On [500 machines](where-the-time-goes.md) the hosts were 68% busy, mostly with mounted jobs. The aim was to halve the cost of one host's share. **It fell by 7%, and that of its mounts by 10%.** Upstream requests fell by 60%. On 60 machines, the medians of large jobs did not move.
 
 ## Method
 
@@ -27,23 +27,24 @@ The mounts alone took 11.7 s, with 102,000 FUSE requests: 63,000 listings, 36,00
 
 | Change, by itself | CPU, s, before; after | Upstream requests |
 |---|---|---|
-| A blob that is fetched ahead goes to the disk unhashed | 11.3; 10.1 | |
-| A large directory's trees arrive in one request before it is divided into batches | Not separated; 10.1 to about 9.3 with the next | 2,621 to 1,642 |
+| A large directory's trees arrive in one request before it is divided into batches | Not separated | 2,621 to 1,642 |
 | A listing that misses brings the trees below it | | 2,621 to 1,787; 1,010 with both |
 | Claims for directories only, and pending paths in a plain map | 11.2; 10.8 | |
 | A lookup that misses brings the trees of up to 1,800 files | 11.7; 11.7 | For one file on a cold host, 4 to 9 misses instead of 8 to 10 |
-| **All, on the whole share,** in four pairs | 19.5 to 21.8; 17.1 to 19.1 | 2,440 to 980 |
-| Of that, the mounts | 13.7 to 15.0; 11.0 to 12.5 | |
+| **All, on the whole share,** in four pairs | 20.6 to 21.9; 19.3 to 20.2 | 2,440 to 980 |
+| Of that, the mounts | 14.2 to 14.8; 12.8 to 13.3 | |
 
-The whole share's rows also hold half an hour of other changes to the host, and ran with the AOT caches. Without them, the mounts went from 13.0 to 10.1 s.
+The last two rows also hold an hour of other changes to the host.
 
-- **One hash is enough.** A blob on the disk has only a checksum, so every decode hashes it, and a wrong one is discarded and fetched again. The hash on arrival, with its decompression, only found the damage earlier,
-  and for a job that reads a tenth, nine in ten were never needed. Whatever enters the heap is still hashed. The price: a client that fetches objects over HTTP, and verifies them itself, gets an error for such a blob until a hosted read or an eviction replaces it.
-- **Half of the upstream requests were for one tree,** and each waited for the last. That cost 0.3 ms of CPU each here, but in the fleet also a round trip and the region's queue. Whole walks send 7% more objects, which the host often has.
+**Half of the upstream requests were for one tree,** and each waited for the last. That cost 0.3 ms of CPU each here, but in the fleet also a round trip and the region's queue. Whole walks send 7% more objects, which the host often has.
 
 ## What failed
 
-The commit "Try listings without file inodes, shared directories and smaller buffers in mounts" has the first four.
+**One hash instead of two was the largest gain, and was wrong.** Every decode of a blob from the disk hashes it, so the commit "Hash a blob that a mount fetches ahead only when it is read" skipped the hash and the decompression on arrival:
+10.1 s against 11.3, and with it the whole share fell by 12% and its mounts by 18%. But other code relies on the first hash. After one damaged blob from the upstream, `findBlob` trusted its stated size, so `/v1/blobs` could answer with an empty body,
+and every reader that does not go through `decodeContent` failed until the eviction. An independent check (by a model) found it. The gain needs a separate kind of log key for unhashed blobs, which only mounts read.
+
+The commit "Try listings without file inodes, shared directories and smaller buffers in mounts" has the first four of these.
 
 | Try | Result |
 |---|---|
@@ -73,5 +74,7 @@ The rest was ten misses in turn, in interpreted code. On four cores, five files 
 
 ## What stands in the way
 
-The mounts now take about four times the floor. A fifth of the whole share is checkouts' creating and deleting files, which no change to mounts reaches. Of a mount's cost, 45% is the job's own time, nearly all in the kernel; 22% is the reader,
-and the rest is fetching what the job may read: one miss costs as much as 15 objects in a batch, so fetching less does not pay at a tenth. Halving it needs a kernel that shares directories between layers, or FUSE over io_uring, which this machine disables.
+The mounts take over four times the floor. The five checkouts are a third of the share, mostly in creating and deleting files, and no change to mounts reaches them. Of a mount's cost, about 40% is the job's own time, nearly all in the kernel; 20% is the reader,
+and the rest is fetching what the job may read: one miss costs as much as 15 objects in a batch, so fetching less does not pay at a tenth. Unhashed blobs and shared directories would each save a tenth more. FUSE over io_uring is disabled on this machine, and was not tried.
+
+Mounts also share the core equally, so in a backlog all end together. Serving the oldest first would shorten the mean without saving CPU time. That is not built.
