@@ -73,6 +73,8 @@ The benchmark now makes 30,000 fetches before it measures, since C2 compiles a m
 
 ### What stands in the way
 
+[Direct reads](direct-reads.md) continues from here.
+
 - **Most of a region's cost is for each byte:** large streams cost 1.3 of the 1.6 ms. A byte is copied five times: out of the page cache, into a new array, into the TLS buffer, out of the heap, and into the socket.
   The floor sends one buffer that stays in the processor's cache. A pooled batch would remove the allocation, for an estimated tenth. The rest needs TLS outside the JDK.
 - **The device adds 0.6 to 1 ms,** against 0.3 in isolation: the kernel allocates and clears 113 pages, and two threads are woken.
