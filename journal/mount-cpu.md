@@ -67,6 +67,11 @@ Rejected from the source of Linux 6.12, without a run:
 
 **Wrong guess:** that the number of FUSE requests was the cost. The gains came without removing one.
 
+## Yielding to small jobs
+
+A reader [yields](shortest-job-first.md) after each 32 requests, and the prefetcher before each batch. A pause lasts up to 250 ms, which beside endless small jobs would leave mounts 128 requests a second. So a reader then runs for a quarter
+of its pause. That floor follows from the constants, and its cost to small jobs was not measured. `piton mount` itself counts as a large job while it waits for the helper, which needs the readers.
+
 ## The first read on a new host
 
 It took 160 to 330 ms after the mount, on 300,000 files as on 3 million, so the size was not the cause. A log of loaded classes showed 110 ms in linking zstd at the first decompression, which a node now does on a thread as it starts.

@@ -41,10 +41,6 @@ final class FuseSession {
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
   private static final int REQUEST_BUFFER_BYTES = 64 << 10;
   private static final int USUAL_MAX_READ_BYTES = 128 << 10;
-
-  /** About a millisecond of work, after which a reader yields to small jobs. */
-  private static final int REQUESTS_PER_STEP = 32;
-
   private static final int READER_COUNT =
       Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8);
 
@@ -133,10 +129,9 @@ final class FuseSession {
       MemorySegment memory = arena.allocate(REQUEST_BUFFER_BYTES, Long.BYTES);
       ByteBuffer message = memory.asByteBuffer().order(ByteOrder.nativeOrder());
       FuseReply reply = new FuseReply(arena, USUAL_MAX_READ_BYTES);
-      for (long readCount = 1; ; readCount++) {
-        if (readCount % REQUESTS_PER_STEP == 0) {
-          JobScheduler.yieldToSmallJobs();
-        }
+      ReaderPauses pauses = new ReaderPauses(JobScheduler::yieldToSmallJobs, System::nanoTime);
+      while (true) {
+        pauses.yieldIfDue();
         turns.awaitTurn(readerIndex);
         int result = Libc.READ.invoke(device, memory.address(), memory.byteSize());
         if (result >= 0) {
