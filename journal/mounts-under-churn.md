@@ -40,7 +40,7 @@ On 60 machines, 20 for each nice value of the FUSE and prefetch threads. Small c
 | **6** | 143 | 435 | 1,444 | 66 |
 | 15 | 137 | 429 | 1,384 | 56 |
 
-15 gains little more, and would starve a mount beside busy processes of the same scheduling group.
+15 gains little more, and would starve a mount beside busy processes of the same scheduling group. It is [still needed](shortest-job-first.md#each-change) now that mounts pause for small jobs.
 
 ## What failed
 

@@ -31,6 +31,20 @@ not before Linux 5.8, and a test caught it.
 **What stands in the way.** The job's scan is now 120 of 310 ms, and six reads of the index through the socket are a sixth of the host's time. The stamp's rule would also spare the listing and the access of
 the workspace's own directories, about 45 ms, but an untracked working directory survives a checkout without changing its parent's time.
 
+### The first reuse
+
+It has no spare yet, so it links every file. For 300,000 files and 20 changesets of difference, on 4 cores and tmpfs, one run each:
+
+| | Wall, s | Job's CPU | Host's |
+|---|---|---|---|
+| The first reuse; without a buffer of 64 KiB for each `flistxattr`, which the kernel allocates | 12.9; 10.4 | 9.9; 8.7 | 10.4; 9.8 |
+| Later ones; the same | 1.4 to 1.5; 1.2 to 1.3 | 1.9 to 2.2; 1.5 to 1.6 | 0.9; 0.8 to 1.0 |
+| `--in-place` | 0.8 | 1.0 | 0.6 |
+| `cp -al` of the workspace | 3.8 | 3.8 | |
+
+`cp -al` is the floor of an atomic first reuse, and already three times a later one, so **it cannot tie with Git**; only `--in-place` can. The host's one thread is the limit today, with 20% in comparisons of paths
+and repeated passes over the directories' access. Linking the spare during the first checkout would move the cost to every job that never reuses its workspace.
+
 ## A new checkout
 
 | One core | Job | Host | `tar x` | Ratio | Floor |
