@@ -82,6 +82,8 @@ final class LogFilter {
     if (!isLiteral && !options.isExtended) {
       BasicSyntax.rejectOperators(text);
       BasicSyntax.warnOfOperators(invocation, text);
+    } else if (!isLiteral) {
+      BasicSyntax.rejectExtendedOperators(text);
     }
     try {
       return Pattern.compile(

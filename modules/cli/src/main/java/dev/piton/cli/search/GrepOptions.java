@@ -68,9 +68,14 @@ final class GrepOptions {
   @Nullable Integer afterCount;
 
   @Option(
-      names = {"-E", "--extended-regexp", "-P", "--perl-regexp"},
+      names = {"-E", "--extended-regexp"},
       hidden = true)
-  boolean[] syntaxFlags = {};
+  boolean[] extendedFlags = {};
+
+  @Option(
+      names = {"-P", "--perl-regexp"},
+      hidden = true)
+  boolean[] perlFlags = {};
 
   @Option(
       names = {"-n", "--line-number", "-H", "-I", "-r", "--recursive", "--no-color", "--full-name"},
@@ -91,6 +96,9 @@ final class GrepOptions {
 
   /** Returns the RE2 pattern that matches a line if one of {@code texts} does. */
   String buildPattern(List<String> texts) {
+    if (!isLiteral && extendedFlags.length > 0) {
+      texts.forEach(BasicSyntax::rejectExtendedOperators);
+    }
     // As in Git, each line of a pattern is an alternative.
     List<String> branches =
         texts.stream()
@@ -108,7 +116,7 @@ final class GrepOptions {
 
   /** Follows a search without a match, which a pattern in Git's default syntax would explain. */
   void checkBasicSyntax(Invocation invocation, List<String> texts) {
-    if (!isLiteral && syntaxFlags.length == 0) {
+    if (!isLiteral && extendedFlags.length == 0 && perlFlags.length == 0) {
       texts.forEach(BasicSyntax::rejectOperators);
       texts.forEach(text -> BasicSyntax.warnOfOperators(invocation, text));
     }
