@@ -8,6 +8,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.piton.api.Blobs;
 import dev.piton.api.Change;
 import dev.piton.api.FileEdit;
+import dev.piton.api.LandReplays;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.api.query.AuthorRights;
@@ -155,9 +156,8 @@ record WriteTools(PitonClient client, String defaultAuthor) {
         "mcp-"
             + draft
             + (squashMessage == null ? "" : "-" + Digest.compute(encodeText(squashMessage)));
-    return switch (client.land(
-        client.getCaller(),
-        new LandRequest.OfDraft(key, draft, List.of(), List.of(), squashMessage))) {
+    LandRequest request = new LandRequest.OfDraft(key, draft, List.of(), List.of(), squashMessage);
+    return switch (LandReplays.sendLand(client, client.getCaller(), request, false)) {
       case LandResult.Landed landed ->
           new Landing(landed.changeset(), landed.sequence(), landed.isReplayed());
       case LandResult.Conflict conflict ->

@@ -424,7 +424,7 @@ public class InMemoryRepository implements Repository, FeedSource {
               new Description(
                   source.author(),
                   caller.subject(),
-                  source.time(),
+                  OffsetDateTime.now(ZoneOffset.UTC),
                   source.message(),
                   null,
                   draftId,

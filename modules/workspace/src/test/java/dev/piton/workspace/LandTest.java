@@ -12,6 +12,7 @@ import dev.piton.testing.InMemoryRepository;
 import dev.piton.workspace.commit.CommitRequest;
 import dev.piton.workspace.commit.Drafts;
 import dev.piton.workspace.commit.LandOutcome;
+import dev.piton.workspace.commit.LandRequests;
 import dev.piton.workspace.commit.WorkspaceLander;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,6 +22,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LandTest extends WorkspaceFixture {
   @Test
@@ -71,6 +73,40 @@ class LandTest extends WorkspaceFixture {
     land(createCommit("second"));
     assertThat(repository.readMain().sequence()).isEqualTo(3);
     assertThat(readMainFiles()).isEqualTo(Map.of("x", "file:2", "y", "file:3"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void responseToTheCommandsSecondAttemptIsNoReplay(boolean isDraft) throws IOException {
+    checkOut(Map.of("x", "file:1"));
+    writeFile("x", "2");
+    if (isDraft) {
+      runCommand(workspace -> Drafts.commitChanges(workspace, createCommit("m")));
+    }
+    repository.interceptNextLand(land -> {
+      // A changeset's time has a resolution of 1 ms.
+      long sendMillis = System.currentTimeMillis();
+      while (System.currentTimeMillis() <= sendMillis) {
+        Thread.onSpinWait();
+      }
+      assertThat(land.get()).isInstanceOf(LandResult.Landed.class);
+      return land.get();
+    });
+    LandResult result = land(createCommit("m")).result();
+    LandResult.Landed expected = new LandResult.Landed(repository.readMain().changeset(), 2);
+    assertThat(result).isEqualTo(expected);
+    assertThat(land(createCommit("m")).result()).isEqualTo(expected.toReplay());
+  }
+
+  @Test
+  void draftThatAnEarlierCommandLandedIsAReplay() throws IOException {
+    checkOut(Map.of("x", "file:1"));
+    writeFile("x", "2");
+    ChangesetId draft = runCommand(workspace -> Drafts.commitChanges(workspace, createCommit("m")));
+    LandResult.Landed earlier =
+        (LandResult.Landed)
+            repository.land(InMemoryRepository.ADMIN, LandRequests.createDraftRequest(draft));
+    assertThat(land(createCommit("m")).result()).isEqualTo(earlier.toReplay());
   }
 
   @Test

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.piton.api.KeyLookups;
+import dev.piton.api.LandReplays;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.api.RefName;
@@ -197,9 +198,10 @@ public final class LandCommand implements Subcommand {
                 id, options.getRequireUnchanged(), requireOpen, options.getMessage()),
             findBranch());
     Repository repository = invocation.getRepository();
+    String key = idempotency.findKey(); // runOnce has found it unused.
     LandResult result =
-        repository.land(
-            invocation.getCaller(), LandRequests.replaceKey(request, idempotency.findKey()));
+        LandReplays.sendLand(
+            repository, invocation.getCaller(), LandRequests.replaceKey(request, key), key != null);
     LandResult.Landed earlier =
         result instanceof LandResult.Conflict ? EarlierLands.findLand(repository, request) : null;
     try {

@@ -5,6 +5,7 @@ import dev.piton.api.DraftState;
 import dev.piton.api.DraftStatus;
 import dev.piton.api.DraftUpdate;
 import dev.piton.api.KeyLookups;
+import dev.piton.api.LandReplays;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.api.RefName;
@@ -142,7 +143,8 @@ public final class Push {
   }
 
   private LandResult.Landed land(LandRequest request) {
-    return switch (repository.land(caller, request.withBranch(branch))) {
+    // findEarlierLand has found the key unused.
+    return switch (LandReplays.sendLand(repository, caller, request.withBranch(branch), true)) {
       case LandResult.Landed landed -> landed;
       case LandResult.Conflict conflict -> throw createConflictError(conflict);
       case LandResult.Unknown unknown ->

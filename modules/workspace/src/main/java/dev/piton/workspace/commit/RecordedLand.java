@@ -3,6 +3,7 @@ package dev.piton.workspace.commit;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.piton.api.LandRejections;
+import dev.piton.api.LandReplays;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.api.Revision;
@@ -109,7 +110,12 @@ final class RecordedLand {
     }
     LandResult result;
     try {
-      result = workspace.getRepository().land(request.caller(), record.request());
+      // A change's key is random, or the command has looked it up. A draft's follows from its id.
+      boolean isKeyUnused =
+          !isRetry && record.request().withoutBranch() instanceof LandRequest.OfChange;
+      result =
+          LandReplays.sendLand(
+              workspace.getRepository(), request.caller(), record.request(), isKeyUnused);
       if (result instanceof LandResult.Conflict
           && (!hasSameClaims || workspace.getState().operation().isUnmoved(record))) {
         result = Objects.requireNonNullElse(findEarlierLand(record), result);
