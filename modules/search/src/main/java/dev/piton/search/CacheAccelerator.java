@@ -24,10 +24,11 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Speeds up the searches of a cache that holds the tip. Scans share half of the cores, and every
+ * Speeds up the searches of a cache that holds the tip. Scans share 3/4 of the cores, and every
  * thread pauses while the node has requests to run. Its threads are never interrupted. Thread-safe.
  */
 public final class CacheAccelerator implements SearchAccelerator, AutoCloseable {
+  private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
   private static final int MAX_THREAD_COUNT = 16;
   private static final int MAX_QUEUED_COUNT = 8192;
 
@@ -36,8 +37,8 @@ public final class CacheAccelerator implements SearchAccelerator, AutoCloseable 
 
   private final SearchNode node;
   private final Supplier<Runnable> threadPacer;
-  private final ExecutorService scanPool = createPool("search-scan");
-  private final ExecutorService lookupPool = createPool("search-lookup");
+  private final ExecutorService scanPool = createPool("search-scan", CORE_COUNT * 3 / 4);
+  private final ExecutorService lookupPool = createPool("search-lookup", CORE_COUNT / 2);
   private final @Nullable SearchIndex index;
   private final @Nullable IndexFollower follower;
 
@@ -56,9 +57,8 @@ public final class CacheAccelerator implements SearchAccelerator, AutoCloseable 
     }
   }
 
-  private static ExecutorService createPool(String name) {
-    int threadCount =
-        Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_THREAD_COUNT);
+  private static ExecutorService createPool(String name, int coreCount) {
+    int threadCount = Math.clamp(coreCount, 1, MAX_THREAD_COUNT);
     ThreadPoolExecutor pool =
         new ThreadPoolExecutor(
             threadCount,

@@ -10,6 +10,9 @@ final class LineScreen {
   private static final int STEP_BYTES = 1024;
   private static final int MAX_TRANSITION_COUNT = 2048;
 
+  /** A run is too common once its lines exceed this many bytes and a quarter of the text so far. */
+  private static final int MIN_COMMON_RUN_BYTES = 256;
+
   private final LineMatcher matcher;
   private final Prefilter prefilter;
   private final byte[] content;
@@ -33,9 +36,30 @@ final class LineScreen {
         && mayMatchLine(GrepScan.BYTE_ORDER_MARK.length(), findLineEnd(0))) {
       return true;
     }
+    RequiredRun run = prefilter.findRequiredRun();
+    return run == null ? mayMatchWithoutRun() : mayMatchLinesWithRun(run);
+  }
+
+  private boolean mayMatchWithoutRun() {
     return (prefilter.hasLiterals() || text.indexOf('\r') >= 0)
         ? mayMatchCandidateLines()
         : mayMatchLanes();
+  }
+
+  private boolean mayMatchLinesWithRun(RequiredRun run) {
+    int lineBytes = 0;
+    for (int offset = run.findOffset(content, 0); offset < content.length; ) {
+      int start = findLineStart(offset);
+      int end = findLineEnd(offset);
+      lineBytes += end - start;
+      if (lineBytes > MIN_COMMON_RUN_BYTES + end / 4) {
+        return mayMatchWithoutRun();
+      } else if (mayMatchLine(start, end)) {
+        return true;
+      }
+      offset = run.findOffset(content, end + 1);
+    }
+    return false;
   }
 
   private boolean mayMatchCandidateLines() {

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the lines that may match a pattern with the JDK's vectorized substring search, which is
@@ -20,8 +21,16 @@ final class Prefilter {
   /** Every match contains one of these, one byte per char; with none, any line may match. */
   private final List<String> literals;
 
+  private final @Nullable RequiredRun run;
+
   Prefilter(Expression expression) {
     literals = findLiterals(expression);
+    run = literals.isEmpty() ? RequiredRun.findRarestRun(expression) : null;
+  }
+
+  /** Returns null if there is none, or if there are literals. */
+  @Nullable RequiredRun findRequiredRun() {
+    return run;
   }
 
   /**

@@ -1,5 +1,7 @@
 package dev.piton.query.text;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import dev.piton.model.Limits;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
@@ -30,12 +32,10 @@ public final class Lines {
   }
 
   public static boolean isBinary(byte[] content) {
-    for (int offset = Math.min(content.length, BINARY_PROBE_BYTES) - 1; offset >= 0; offset--) {
-      if (content[offset] == 0) {
-        return true;
-      }
-    }
-    return false;
+    // The JDK vectorizes this copy and this search, and no loop over the bytes.
+    return new String(content, 0, Math.min(content.length, BINARY_PROBE_BYTES), ISO_8859_1)
+            .indexOf(0)
+        >= 0;
   }
 
   /** Returns whether a patch or a merge, which may run in a host's small heap, compares lines. */

@@ -156,6 +156,37 @@ class GrepTest {
     }
   }
 
+  @Property(tries = 3_000, seed = "47")
+  void screenOfAPatternWithARunAgreesWithRe2(@ForAll long seed) {
+    Random random = new Random(seed);
+    String run =
+        pickToken(random, "\\d", "[^a]", "(?i:[k1])", "\\s", ".", "[1\u00e9]")
+            + pickToken(random, "{4}", "{5,}", "{4,6}", "{7}");
+    String source =
+        pickToken(random, "", "^", "[ab]", "\\b")
+            + pickToken(random, "%s", "(%s)+", "(%s)?[ab]", "(%s|[b]$)").formatted(run)
+            + pickToken(random, "", "$", "[ab]");
+    Pattern pattern = Pattern.compile(source);
+    LinePattern linePattern = new LinePattern(source);
+    for (int remaining = 20; remaining > 0; remaining--) {
+      StringBuilder text = new StringBuilder();
+      for (int count = random.nextInt(1 << random.nextInt(9)); count > 0; count--) {
+        text.append(
+            random.nextInt(4) == 0
+                ? pickToken(random, "\n", "\r\n")
+                : pickToken(random, "1", "a", "b", " ", "K", "\u212a", "\u00e9")
+                    .repeat(1 + random.nextInt(1 + random.nextInt(7))));
+      }
+      assertThat(linePattern.mayMatchLines(text.toString().getBytes(UTF_8)))
+          .as("%s in %s", source, text)
+          .isEqualTo(text.toString().lines().anyMatch(line -> pattern.matcher(line).find()));
+    }
+  }
+
+  private static String pickToken(Random random, String... tokens) {
+    return tokens[random.nextInt(tokens.length)];
+  }
+
   @Test
   void matchesLinesOfSelectedTextFilesOnly() {
     repository.landFiles(

@@ -250,13 +250,20 @@ class GitHabitsTest {
   @CsvSource(
       delimiter = '#',
       value = {
-        "grep -v foo # grep -v", "grep foo master # A revision is", "log --format=%H # --json",
-            "log HEAD@{1} # A revision is", "log main^2 # A revision is",
-            "log main~1...main # A..B",
-        "log --since tuesday # 2 weeks ago", "log --grep a\\|b # write a|b",
-            "grep -E \\<foo # write \\b", "log -E --grep o{,2} # write {0,2}",
-            "diff --cached # no staging", "blame -L /foo/ src/e.java # line numbers",
-            "blame main src/e.java # --rev", "show master # is not main"
+        "grep -v foo # grep -v",
+        "grep foo master # A revision is",
+        "log --format=%H # --json",
+        "log HEAD@{1} # A revision is",
+        "log main^2 # A revision is",
+        "log main~1...main # A..B",
+        "log --since tuesday # 2 weeks ago",
+        "log --grep a\\|b # write a|b",
+        "grep -E \\<foo # write \\b",
+        "log -E --grep o{,2} # write {0,2}",
+        "diff --cached # no staging",
+        "blame -L /foo/ src/e.java # line numbers",
+        "blame main src/e.java # --rev",
+        "show master # is not main"
       })
   void unsupportedHabitIsAUsageErrorThatNamesTheAlternative(String arguments, String expected) {
     CommandResult result =
