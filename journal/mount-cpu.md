@@ -77,6 +77,14 @@ of its pause. That floor follows from the constants, and its cost to small jobs 
 It took 160 to 330 ms after the mount, on 300,000 files as on 3 million, so the size was not the cause. A log of loaded classes showed 110 ms in linking zstd at the first decompression, which a node now does on a thread as it starts.
 The rest was ten misses in turn, in interpreted code. On four cores, five files took 130 to 280 ms with the lookup's trees, and 63 to 136 with both changes. The mount before it takes about 110 ms.
 
+## The benchmark
+
+[The table](../docs/mounts.md#speed) is from three runs in turn, at a load average of 60 to 160 on the other cores. One run on an idle machine was killed by a timeout of 330 s in its last comparison, and left no figures.
+
+- The first job on one core now takes 0.95 to 1.08 × `tar x`, against [1.23 to 1.29](side-by-side-benchmarks.md#mounts). No change here touches that path, and the conditions differ, so this is no proven gain, and that regression was not bisected.
+- A later job that reads all takes 0.51 to 0.61, and a mount by id 1.50 to 1.61 × `piton cat`. Both miss their targets of 0.55 and 1.5 in two runs of three. An earlier commit met both on an idle machine.
+- A cold host that reads all named paths takes 1.14 to 1.30, against 1.00 to 1.14, mostly since `tar x` was faster.
+
 ## What stands in the way
 
 The mounts take over four times the floor. The five checkouts are a third of the share, mostly in creating and deleting files, and no change to mounts reaches them. Of a mount's cost, about 40% is the job's own time, nearly all in the kernel; 20% is the reader,
