@@ -151,6 +151,8 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 - [One merge, with resolutions](one-merge.md)
 - [A search that can stop inside a line](grep-engine.md)
 - [A search index that only rules out](search-index.md)
+- [What a scan and a search by name cost](scan-cost.md)
+- [A land that called itself a replay](false-replay.md)
 - [Git's habits, and the MCP server](agent-interface.md)
 - [The Git mirror, and imports beside lands](git-mirror.md)
 - [One Git id for each changeset](git-ids.md)

@@ -90,8 +90,8 @@ A host of this release was also run against a 0.6.0 cluster: a plain search is f
 
 ## What stands in the way, and next steps
 
-1. **At 300,000 files,** a scan takes 0.7 × Git and slows fetches: [the measurement](side-by-side-benchmarks.md#search). **Not measured:** an index that exceeds the page cache. With a cold disk a lookup reads one row for each gram, width and segment in turn; those reads could be issued together.
-2. **A name in a small repository** is bound by the command's fixed cost of about 35 ms, which a rare literal also takes. It has not been profiled.
+1. **A scan still slows fetches,** and two thirds of its CPU are zstd and SHA-256: [the measurement](scan-cost.md). **Not measured:** an index that exceeds the page cache. With a cold disk a lookup reads one row for each gram, width and segment in turn; those reads could be issued together.
+2. **A name in a small repository** is bound by [the command's fixed cost](scan-cost.md#a-file-by-name-in-a-small-repository).
 3. **A rare word of up to 5 letters** leaves 3% to 27% of the files. Posting lists for rare 3-grams would fix that.
 4. **`log -S`** diffs one changeset after another on the host: 52 s for one top-level directory of the 3 million files, with a cold host. The index cannot help as it is, since it drops old blobs.
 5. **The indexer yields only when virtual threads wait for a carrier.** On a 2-core region it was 5% of the samples, and it competes after a land of 5,000 files.
