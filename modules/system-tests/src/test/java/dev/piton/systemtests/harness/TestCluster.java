@@ -245,8 +245,8 @@ public final class TestCluster implements AutoCloseable {
 
   /**
    * Makes {@code store} lead, begins the fault, and waits until the store has handed over with
-   * {@code message}. It fails if the store keeps leading. If the store has lost leadership before
-   * it noticed the fault, the fault ends and begins again.
+   * {@code message}. The fault ends and begins again only if the store had lost leadership when it
+   * began.
    */
   public void waitForHandover(TestNode store, FaultSwitch fault, String message)
       throws IOException {
@@ -254,6 +254,10 @@ public final class TestCluster implements AutoCloseable {
       transferLeadership(store);
       int offset = readLog(store).length();
       Callable<Boolean> hasMessage = () -> readLog(store).indexOf(message, offset) >= 0;
+      fault.setFaulty(true);
+      // A read of main asks a quorum, and so deposes a leader whose term has ended.
+      var _ = getApi(store).sendRequest("GET", "/v1/main", new byte[0]);
+      boolean wasLeader = isLeader(store);
       Polling.waitUntil(
           store.name() + " to log " + message,
           () -> {
@@ -264,7 +268,7 @@ public final class TestCluster implements AutoCloseable {
         Polling.waitUntil(store.name() + " to log " + message, HANDOVER_LOG_TIMEOUT, hasMessage);
         return;
       } catch (AssertionError e) {
-        if (attemptCount == MAX_HANDOVER_ATTEMPT_COUNT) {
+        if (wasLeader || attemptCount == MAX_HANDOVER_ATTEMPT_COUNT) {
           throw e;
         }
       }
