@@ -13,7 +13,7 @@ each in its own session. A script also collected every change of leader from the
 
 | Symptom | Cause | Change | Evidence |
 |---|---|---|---|
-| `DiskFaultTest` timed out waiting for the handover | The test. The restarted store needed over a second to win its election, so the old leader won the next one, before the disk was filled | `waitForHandover` injects the fault again, at most twice, if the store lost leadership without the message. A store that keeps leading still fails | 1 of 6 starved runs failed before, and 0 of 6 after, one of them with an injected loss of leadership. With 3 cores and 2 loops, 0 of 12 had failed |
+| `DiskFaultTest` timed out waiting for the handover | The test. The restarted store needed over a second to win its election, so the old leader won the next one, before the disk was filled | `waitForHandover` injects the fault again, at most twice, if the store no longer led when it began. Any other store must hand over | 1 of 6 starved runs failed before, and 0 of 6 after, one of them with an injected loss of leadership. With 3 cores and 2 loops, 0 of 12 had failed |
 | Leadership moved just after `cluster up` | **The product.** A leader without a history is not ready, which counts as "disk reads are stalled". It asked its peers, which took until all had the history, and then handed over for that stale reason | The leader checks its reason again after its peers respond | At least 6 of 30 starts before, and none seen after. `LeadershipHandoverTest` fails without it |
 | `StoreMembershipTest`: "did not take over leadership" | Its logs are lost. The command ran just after the start, and so could meet either of the above | An earlier change had made a lost election `UNAVAILABLE`, which the client repeats | `LeadershipTransferTest` now loses the successor's requests for votes, and fails without that change |
 | `BucketTest` once took over 200 s | Not reproduced. It polled the lag of the store that had led once, and a follower's is 0 | Each poll finds the leader | By reading |
