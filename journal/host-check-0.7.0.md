@@ -57,7 +57,7 @@ The review of `74e3140e` found no defect. A FIFO, a symlink loop, a name that is
 
 | Change | Verdict |
 |---|---|
-| `waitForHandover`, in `DiskFaultTest` and `SlowDiskTest` | **Weaker, and restored.** It repeated the fault after any loss of leadership, so a leader that only sometimes handed over passed. It now repeats only if a read of main shows that the fault began on a store that no longer led, which was the cause of the flaky runs. Both tests then passed 6 of 6 times, twice on 2 cores beside 5 busy loops |
+| `waitForHandover`, in `DiskFaultTest` and `SlowDiskTest` | **Weaker, and restored.** It repeated the fault after any loss of leadership, so a leader that only sometimes handed over passed. It now repeats only if a read of main at each store shows that the fault began on a store that no longer led, which was the cause of the flaky runs. Both tests then passed 3 of 3 times, once on 2 cores. A read at the leader alone passed 6 of 6, twice beside 5 busy loops, but can miss an election that another store has begun |
 | `FetchTest` accepted a wrong blob on the disk | Replaced, as above |
 | `HostWarmUpTest` no longer asserts that readiness follows the last round | The product changed: a host is ready after 12. No test asserts that number |
 | `transferLeadership` repeats a failed `store handover` | Only setup. `StoreMembershipTest` still requires one command to succeed |

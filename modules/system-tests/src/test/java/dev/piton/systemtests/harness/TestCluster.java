@@ -255,8 +255,10 @@ public final class TestCluster implements AutoCloseable {
       int offset = readLog(store).length();
       Callable<Boolean> hasMessage = () -> readLog(store).indexOf(message, offset) >= 0;
       fault.setFaulty(true);
-      // A read of main asks a quorum, and so deposes a leader whose term has ended.
-      var _ = getApi(store).sendRequest("GET", "/v1/main", new byte[0]);
+      // A store's read of main needs a leader, and so outlasts an election that it has begun.
+      for (TestNode reader : getNodes("store")) {
+        var _ = getApi(reader).sendRequest("GET", "/v1/main", new byte[0]);
+      }
       boolean wasLeader = isLeader(store);
       Polling.waitUntil(
           store.name() + " to log " + message,
