@@ -135,3 +135,33 @@ The latency on four cores was too noisy to show the effect, and the original run
 **Cold checkouts of the small repository.** On tmpfs, `RWF_NOWAIT` fails, so every read had a hand-off; it is now read without the flag.
 On ext4, with two cores and the same store, the third interval of new nodes gave 310 checkouts per CPU second for 0.6.0, 391 before these changes and 325 after; the second 211, 254 and 283. Compilers took a fifth to a third.
 So the gap did not appear there. **The benchmark's row was not repeated.**
+
+## A land of 5,000 files: not solved
+
+On 60 machines, small jobs waited 1 to 3 s for 3 to 8 s after one such land, while region caches of two cores and 512 MiB went from 70 to 95% busy. It reproduces with one node of each tier: 400 checkouts and 50 lands a second
+at such a region cache, with the other nodes on saturated cores. The p99 of the next 6 s is 0.5 to 2 s, against 15 to 100 ms before. One trace, at half the rate on one core, in ms after the land:
+
+| | The feed event arrives | It is applied | The omitted files have arrived | The difference is done |
+|---|---|---|---|---|
+| Central | 229 | 340 | 1,385 | 3,709 |
+| Region | 440 | 790 | 1,767 | 4,079 |
+
+- **Until the files arrive, every job misses,** and takes three passes of 43 to 277 ms each. The event's 4 MiB hold 6,400 trees and almost no blob.
+- **Then the backlog meets a saturated node.** CPU ms in seconds 2 to 6, of 8,000: requests 3,500 to 4,700; the collector 1,000 to 1,700; the tip's files and difference 350; the feed and its client 330; the search index 60 to 570; compilers 100 to 1,400.
+  The live heap is 136 MB in 3.4 million objects, nearly all entries of parsed trees.
+
+| Option | Of 2,400 checkouts, those over 100 ms, for each land | |
+|---|---|---|
+| As it is | 1,475; 801; 923; 1,128; 2,309 | These three rows alternated in one process |
+| A waiting fetch releases its 1 MiB of the budget, which bounds the waiters at 56 | 1,683; 1,194; 968; 1,151; 1,696 | Not kept |
+| That; small jobs do not join the load of the files; the difference reads no earlier tree of a small subtree | 765; 656; 1,196; 1,138; 2,094 | Within the noise. Not kept |
+| As it is, in a new process | 1,709; 610; 712; 663; 468 | |
+| A pause goal of 50 ms | 697; 333; 303; 735; 536 | Full collections of up to 323 ms. Not kept |
+| That, and marking only from 65% of the heap | 1,513; 402; 597; 588; 1,376 | The same, 267 ms |
+| The parallel collector | 533; 471; 553; 719; 704 | The same, 429 ms |
+| A heap of 1 GiB with the same `cache_memory` | 348; 285; 244; 237; 208 | The machine's load fell from 124 to 52 during the last two configurations, so this is unconfirmed |
+
+The wrong guess was that admission or the joins amplified it: the waits for admission follow from the two causes above. What remains:
+
+1. A miss that names the version which the cache has, so that one request replaces three at each tier.
+2. Trees that stay encoded in the heap, as one array each. Marking costs 450 ms a cycle, and runs also without a wide land, probably since the trees of tips between two differences are never evicted as replaced.
