@@ -17,3 +17,50 @@ inside its process, so recovery needs no supervisor. `NodeLifecycleTest` covers 
 
 `DiskCacheTest` failed once, on an idle machine, after 30 s of restarts that never recovered. The writer thread looks for damage
 every 200 ms, so a cache that closed sooner kept the damaged files. It now also deletes them when it closes. The test then passed 5 of 5 times.
+
+## The rules of 0.7.0
+
+A damaged store moves its state to `damaged/N` and starts empty, but only once half of the voters, rounded up and not counting
+itself, are ready and report `raft.has_complete_state`. They intersect every quorum.
+
+Until then, a store whose log is intact is a witness: it votes and stores entries, and has no API listener. If it is elected, it
+replicates its log and hands over. Beside a working leader, witnesses count as complete, and are replaced in the order of their
+names. A store with a damaged log also counts stores that are not ready, and witnesses without a leader, since their gates await it.
+If no peer has a database, such a store moves only its log aside, once half of the voters are witnesses and one has every entry that it has applied.
+It also keeps a database whose last entry only witnesses have; with both markers damaged, it then waits for an operator to copy one.
+A store that has lost both copies of its snapshot's manifest or of its marker cannot run its log. If no peer is ready or
+has its last entry, it waits and logs that; emptying it then resumes main without those entries.
+
+Any store restores a damaged or missing `identity` or snapshot `manifest` from its copy, and resets a damaged `term`, `addresses`, `incarnations` or `lost-stores`. If nothing else
+is damaged, it keeps its state.
+
+So main resumes if a majority of the logs and one database are intact. If that database is behind every log, it needs a witness's snapshot, which the witness repairs:
+
+| Damage | Repair |
+|---|---|
+| The content of an object | In place, from any other store |
+| Any other damage or loss of a blob file | A new snapshot. The tables name each lost object, which comes from the file's intact bytes, or from any store's database, snapshot or log |
+| A pack or its index | A new snapshot. A walk of main names each lost object, which comes from any store |
+| A table of the path history | A new snapshot, which derives it from main |
+| Any other table | A new snapshot, merged from its own and another witness's readable records at one log index |
+
+A new snapshot is verified, and needs free space for the database and a quarter more. Damaged tables on every witness can prevent it; see the
+limits.
+
+| Condition | The store deletes |
+|---|---|
+| A snapshot does not fit the disk, or less than the reserve and 320 MiB is free | Each copy in `damaged/` |
+| A snapshot does not fit, but it and 320 MiB would without the store's own state | That state. It then starts empty |
+
+A snapshot fits if 1 MiB and the files that its load copies fit too.
+
+A deletion needs a majority of the voters, not counting that store, that are ready and current, pass the checks of `piton verify`, and have
+the copy's tip, listed drafts, abandonments and uploads of the last 7 days. If the copy's database is unreadable, its snapshot is compared. The
+log segments after the compared state move to `unapplied/N`, usually under 64 MiB; delete them at will, unless stores have differed.
+
+Without that proof the store deletes nothing, logs `the disk lacks space` with the reason, and tries again. Add space, or replace the store.
+
+It still votes, and keeps its data, which may hold the only copy of a land. No store loads a snapshot that lacks its tip, one of its listed
+drafts or abandonments, or, unless a collection lies between them, one of its uploads. It reports that in `raft.snapshot_error`.
+Other writes that a snapshot lacks may have been collected or never committed. The store loads it, after saving them in `store/database/retained/`: an upload of the
+last 7 days as `upload-DIGEST`, and an unapplied log entry as `entry-INDEX-DIGEST`. It logs each file. Delete them at will, unless stores have differed.

@@ -48,3 +48,33 @@ and some acknowledgements changed to unknown. The run fails with "main could not
 |---|---|---|
 | Every 40th | 365 | 0 |
 | Every 7th | 984 | 0 |
+
+## The thresholds of 0.7.0
+
+Elections use pre-vote; if two cross, the higher id withdraws. So that machines that stall can keep a leader, the election and step-down timeouts double after
+four terms in quick succession that are no handovers, and triple after five. They return within 25 s of a stable term.
+
+A new leader serves nothing until it has applied its whole log. If that takes over 200 ms, it hands
+leadership to a follower that has.
+A follower with more than 16 committed entries to apply delays each acknowledgement until it has caught up, for at most a
+second. Main therefore moves no faster than a majority applies it. A slower minority delays no land: it rejects entries at the memory limit, and its reads
+of main fail until it has caught up. A log write of 250 ms or more logs a warning.
+
+A slow disk causes a handover at most once in 30 s, and only if a majority of the voters, not counting the leader, has lagged less than 1 s throughout the last 10 s.
+
+Every store also measures its round trip to each voter every 100 ms, or every second as a follower within 10 ms of a quorum. Two more rules use that, and choose among the stores that have none of those reasons:
+
+| Reason | Condition |
+|---|---|
+| Slow network | For 400 ms, another store has reached a quorum in under half of the leader's time, and 100 ms sooner. Not within 2 s of 1 MiB in flight, and with a backoff from 5 s to 5 minutes. If the leader hears no quorum, neither limit applies, and it tells that store to start an election; otherwise it considers only stores that it hears |
+| `leader_region` | The leader is elsewhere, and a store there has been healthy and not that slow for 5 s. Not during an upload or a change of voters |
+
+A read of the log or of a snapshot that hangs also blocks a transfer. After 2 s of it the leader sends no more heartbeats, and its followers elect another.
+
+A transfer stops proposals, so the leader first probes its successor, which has 2 s to report an open gate and every
+committed entry. A transfer cancels a new voter's catch-up.
+
+Every replica samples its peers' clocks with a probe every 2 s, and keeps a sample for 10 s. Samples advance with the
+monotonic clock, so a step of the local clock is detected at once. `clock_skew_millis` is 0 within the bound, and null if no
+majority agrees. A store subtracts it from its clock for the expiry of tokens, the times of changesets and the age of uploads.
+Without an agreement, an upload gets the latest clock of a majority, so that it is never collected early.

@@ -132,3 +132,30 @@ and then grow to five or remove one. "Elections" also checks that a running quor
 | | Grow | 2 | 1 | Elections | |
 | | Remove the first leader | 3 | 1 | Elections | |
 | `--full` | Grow | 2 | 2 | Restarts follow both changes | |
+
+## The rules of 0.7.0
+
+1. **Probing.** The replica only responds to probes. It asks its peers, in two rounds, for their term,
+   last log position, voters and configured stores. Each round needs a response from one of these:
+   - every voter of the most recent log, and every store that any responder is configured with;
+   - a majority of voters whose gates are open, including the leader of the highest term.
+
+   It adopts the highest term and forfeits its vote in it. The highest position of a voter or a leader is its bound.
+2. **Catching up.** It accepts entries and snapshots, starts no election, and votes only for a log
+   that reaches the bound. It keeps probing, and lowers the bound if no peer has that entry any more.
+3. **Open.** Its own log has reached the bound. As a follower it stays `RECOVERING` until it has
+   also applied what the leader has committed.
+
+A peer that did not respond might be a candidate that holds a lost vote. The replicas that did
+respond deny it their votes until they have probed it, and then through the term that it reports.
+
+The most recent log can be stale: its holder missed a membership change, and the voters that stored the change have lost
+it. The configuration files then still name the added stores. A store that the log has removed is awaited too while it is
+configured, since it may have been added again.
+
+A round in which no responder has a log does not count, until `piton cluster init` has told this process that the cluster is new. So stores that have
+lost their data write no entry, and an empty store that is configured alone waits for its peers. After such a round, a process counts only a majority of open gates
+with their leader, so it does not elect the first disk that returns.
+Before its two rounds, each process registers as the newest of its name with the same set of peers. They sync that, and pass it on in
+handshakes and probes. From then on the votes, entries and acknowledgements of an earlier process count for nothing. If that process
+still runs, it logs `another process has replaced`, and starts its gate again.

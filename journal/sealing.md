@@ -68,3 +68,15 @@ a store that missed the compaction would have had other bounds for ever. A routi
 | A miss reads one block of each range's index: 1,800 after five years of the brief's load | Merge the indexes of full ranges |
 | A day's range has few versions of each file in a large repository | Seal a month's ranges again as one. The replacement of the last range is already that operation |
 | A repair stores a damaged range loose before it seals it again, which can take 14 times its space | Seal in the repair |
+
+## The thresholds of 0.7.0
+
+| | Rule |
+|---|---|
+| When | A changeset is an hour old or 100,000 behind the tip, its blame and Git ids are derived, and the disk has up to 256 MiB beyond its reserve |
+| A low disk | With free space for under three ranges, and under twice RocksDB's objects, a store seals and evicts regardless of age, and each batch of an import waits for that |
+| Ranges | A changeset weighs 8, 2 for each file, and its content. A range ends at a weight of 2²⁰, or at most a sixteenth of the disk and 16 GiB. The last one is written from 2¹⁶ on, and again whenever it has doubled. Stores with similar disks therefore write equal files. `store compact` leaves growth of under a 64th loose |
+| Steps | Write, sync and read back the files; link them into `current/`; record the range; delete the copies in RocksDB. After a crash, the store resumes or deletes the files |
+| Space | Returns when a quarter of RocksDB's objects are deleted, and the next snapshot has followed their rewrite |
+| Reads | A sealed blob takes about 1.5 ms, unless its frame is cached in a sixteenth of the heap. A miss reads 4 KiB of each range's index |
+| Scrub | A store hashes its packs at 8 MiB/s, a tenth of the time. Damage makes it recover from its peers; an only store raises an alert |

@@ -42,3 +42,33 @@ exited helper's CPU clock and subtracts it. The cost stays in the job's latency.
 
 Without one machine's history the model lacks that machine's merges, and every later read differed from it. The model now ends at the first
 changeset that nobody sent. The first version still reported such reads as coming from the future, because the window of possible tips counted only known sends.
+
+## The details of three faults in 0.7.0
+
+| Action | Effect |
+|---|---|
+| `fail-writeback` | Every sync fails, and its appended bytes stay only in the page cache, as on Linux. Then the node restarts, serves for 2 s and loses power, which zeroes those bytes unless it has written their pages again |
+| `freeze` | As `pause`, and the node's `CLOCK_MONOTONIC` and `CLOCK_MONOTONIC_RAW` do not count that time, as on a suspended machine |
+
+The two disk faults preload `libexec/piton-disk-faults.so` into every node. They do not affect the hosts of `--jobs sdk`, which have no disk.
+The two clock faults preload `libexec/piton-clock-faults.so`. On a `host:N` they need `--jobs process` or `container`; in a `region:R`,
+`freeze` only pauses the hosts of `--jobs sdk`. A relative timeout, such as that of `epoll_wait`, still runs during a freeze.
+Generated traces contain neither of these two actions.
+
+A `change-voters` fault has four steps:
+
+```json
+{"at_ms":9000,"op":"fault","action":"change-voters","target":"store-follower","absence":"kill","add":1,"remove":0,"aftermath":"wipe","duration_ms":2000}
+```
+
+1. The target is killed or cut off, as `absence` says: `kill` or `partition`.
+2. `add` new stores become voters, and `remove` of the oldest other voters are removed, alternately: 0 to 2 of each.
+   An addition that would make the number of voters odd must be refused by the stores, or the fault fails. The target then returns
+   while a temporary voter is added, and misses its replacement by the new store. Every voter's
+   configuration follows. Merges land for `duration_ms`.
+3. The target returns, as the `aftermath` hits the others:
+   - `kill`: the leader is down for `duration_ms`. After a partition, the report warns if the rest elect no leader in 10 s.
+   - `wipe` or `rollback`: all other voters stop. The largest minority of the voters restarts with empty or old disks, and the rest follow 4 s after those listen.
+4. The initial voters are restored.
+
+The fault holds every store throughout, and is skipped if another fault holds one.

@@ -56,3 +56,12 @@ The binary search was not timed alone.
 A legal path of 2,000 components overflowed the stack in the recursive tree editor, in some runs only, since frame sizes
 depend on the JIT. On the apply thread that would have stopped a replica at every replay. The editor is now iterative.
 The same path made 4 MB of history keys, so keys now hold the digest of a path above 255 bytes.
+
+## The thresholds of 0.7.0
+
+A change of more than 256 files, or a stack with so many for each draft, is staged beside small lands. Its request builds and uploads the trees on a recent tip,
+and applies the lands since then to them, up to 6 times, until at most 8 files remain for the sequencer. Each replica writes its history records after main has moved,
+and compares trees until then. With 32 changesets in this backlog, the next is indexed before main moves.
+
+A draft of more than 256 files also uploads its trees. For a second after any small land, uploads share about one entry
+in flight, of at most 256 objects, instead of 4 MiB, and each upload is limited to 32 MiB/s.

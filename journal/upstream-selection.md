@@ -98,3 +98,28 @@ The probes cost a host's TLS thread 0.3 ms per checkout, 2.4 against 2.1, beside
 - **A flag for a feed's gap** stayed set after the other feed had filled the gap, so the next gap was skipped too early. A scripted test found it.
 - **Counting a feed request once it had connected** hid the reconnections to a paused source from the metric. A system test found it.
 - Three pairs of `piton sim run` at a load average of 100 to 150 measured only the machine.
+
+## The ranks and intervals of 0.7.0
+
+| Status | When |
+|---|---|
+| Healthy | Otherwise. The leader of the stores ranks first, and is never recovering. For a write it is never slow either, so only reads go to a nearer store |
+| Recovering | Its probes are good again. It lasts a random time of up to 1 s, which doubles to 32 s for a node that keeps failing |
+| Slow | Its latency, the third highest of its last 8 probes, exceeds that of the fastest node by a sixteenth plus 15 ms. It ends when none of the 8 does, or the node is the fastest. A host repeats a probe that was clearly faster than its first node |
+| Suspect | A call failed on it, or a hedge served the call. It ends with the next probe |
+| Unready | Its probe got a 503 |
+| Isolated | Its probe has `Piton-Isolated`: all its own upstream nodes are unready, isolated or unresponsive, or it is a store that is 300 ms behind |
+| Unresponsive | Its probe failed, or it has sent no response for two round trips and 100 ms since the probe began |
+
+| `RoutingPolicy` | Host | Region | Central |
+|---|---|---|---|
+| Probes | With calls: the first node every 100 ms, the second and slow ones every second, failed ones every 500 ms. All every 20 s | Every node, every 200 ms | The same |
+| A connection without a response | Is closed after 3 s; if only one is silent, it gets no calls after 4 s | Is replaced after 1 s, or for large writes after 4 s. While no node is reachable, a new one is tried every 200 to 400 ms, but for 3 s none follows one that the node has accepted | The same |
+| Reads of main | The first node | The one of the first two with fewer reads in flight | The first node |
+| Retries until the deadline | Requests without a response | The same | Also `unavailable` responses |
+| A restarted node recovers for up to | 10 s, so that its cold JVM gets the load gradually | The same | 1 s |
+
+- A request has one deadline. Each call upstream carries what remains of it, less 0.5 s.
+- A short call is hedged as in the SDK, and also as soon as a probe of its node is 30 ms overdue. A write stays with a responsive leader.
+- A bulk load of the tip is not hedged, and goes to the nodes with the shortest round trip unless those are down.
+- Calls and streams leave an unready, isolated or unresponsive node for a better one regardless of the hedge budget.
