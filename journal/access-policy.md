@@ -85,3 +85,26 @@ trustworthy as that host. A mode that refuses requests while the log cannot be w
 1. Read permissions by path. `Caller.CURRENT` is bound for every read, but the caches share loads among callers.
 2. A limit on the age of a node's policy, for those who prefer a 503 in a partition.
 3. Erasing a redacted blob, and a command that lists the versions and drafts that contain a text.
+
+## Clocks and revoked keys in 0.7.0
+
+A request is checked when it arrives at each node. A watch or feed is also aborted once its token expires. After a 401 a client or cache asks one other node of that tier, in case only the
+first has a wrong clock or lacks a new key; an upload of more than 1 MiB is not sent again.
+
+| Node | Checks an expiry by |
+|---|---|
+| A store | The majority's clock. Without one it uses its own, and returns 503 instead of 401 |
+| A cache | Its own clock, unless that differs by over 10 s from the stores' time, which every upstream response reports and its boot clock advances. It waits up to 3 s for its upstream before it listens, and checks a read again if a response corrects its time |
+| A restarted cache | The time in its file `clock`, which after a boot is only a lower bound |
+| A cache whose wall clock jumps by over 10 s against its boot clock | Both, since either may be wrong. It probes its upstream every 500 ms, and until it has the time, returns 503 for a token that has expired by only one |
+
+`token-keys.json` lists the revoked key ids, and each node adds them to `revoked-keys` in its data directory. So a node keeps rejecting those keys if it
+gets the files of an older copy of the whole deployment, and `piton cluster status` reports that copy.
+
+A node also learns revocations from the responses of its upstream nodes, and a store from its probes of the other stores. Each request names the 16 oldest
+keys that its sender accepts in `Piton-Token-Keys`, and the response names the revoked ones in `Piton-Revoked-Keys`. A read is checked again before its response, so an
+empty cache serves no data to a key that its upstream has revoked. A revocation never spreads upstream, nor through a node of 0.5.0 or earlier. Complete
+step 2 before step 4, since a node without the new key then rejects every token, and is not ready until it gets the file.
+
+For an exchanged token:
+The issuing node signs with the key of its certificate, which the token carries. Nodes accept writes only from a store's signature, reads also from a shared cache's, and nothing from a host's.

@@ -38,3 +38,18 @@ A larger connection window alone moves the fault to memory. So the number of com
 them stall, their stream windows fill at most half of a 2 GiB connection window and a quarter of the heap. Watches have their own
 connections and a window of 256 KiB, so 4,095 fit. A launcher past the limit used to wait 15 s twice; now its connection is closed
 and it starts a JVM at once.
+
+## The rules of 0.7.0
+
+| Situation | Behavior |
+|---|---|
+| Callers differ in user, groups, capabilities, umask, root directory, mount, network, user, time or PID namespace, control group, CPU affinity, priority, any resource limit, security label, session keyring, `no_new_privs`, `PITON_SANDBOX_ID`, `PITON_JAVA_OPTIONS` or distribution | Each gets its own daemon |
+| The caller has a seccomp filter or a Landlock rule, and no `PITON_SANDBOX_ID` | The command runs in a JVM of its own |
+| The caller's CPU time, address space or data size is limited, or its hard limit of open files is below 16,384 | The same, since a daemon's commands would divide that limit |
+| The daemon runs 255 commands, or 4,095 watches; with less than 16 GiB of memory, proportionally fewer | The same for further ones. A stalled command delays no other |
+| The command gets SIGINT, SIGTERM or SIGHUP | Its work is cancelled and cleaned up, then that signal terminates it |
+| The command gets SIGKILL | Its work is cancelled |
+| The daemon exits during a command | Exit code 4, or 5 for `land`. A `checkout` that has begun to change its directory runs again in a new daemon instead, at the same changeset, and exits 1 if that fails |
+| The daemon is idle for 15 minutes, or its socket or distribution is deleted or replaced | It finishes its commands and exits |
+| The daemon cannot start, or does not respond within 15 seconds, twice | The command runs in a JVM of its own, with the same result |
+| An argument is `/dev/stdin`, under `/dev/fd` or under `/proc` | The command runs in a JVM of its own |

@@ -87,3 +87,26 @@ These were settled by reading the checker and the code. [A later check](workspac
 | A 409 named one more file than the model | Probably a conflict of a higher draft, against the deferred version of a file. That mechanism is gone |
 | A bare `land` needed a message | Probably the checker's own edit before a rerun, after the first run had finished: the rerun is then a new command |
 | An abandon was refused as landed | Since 0.3.0 a land of an earlier draft of the change counts too. The model looks only at later ones |
+
+## The rules of 0.7.0
+
+| A draft that | Is |
+|---|---|
+| Is already on `onto`, and was neither replaced nor dropped | Returned as it is |
+| No longer changes anything | Dropped. A remaining draft takes over its paths for the conflict rule |
+| Is in `onto`, as itself or as a later draft of its change | Dropped, even if its files were edited since |
+| Is in `onto`, but reverted | Applied again |
+| Amends the draft of its change that is in `onto` | Applied as its difference from that draft. A file in which that draft conflicts with this one's parent is a conflict, with a placeholder as its `base` |
+
+A changeset is reverted by a `revert` of it, or by its exact inverse, until that is reverted in turn. Any other undo is an ordinary edit,
+and so is one by the stack itself. No message counts.
+
+If no draft remains, the response is a 400 with the `reason` `empty_rebase`, and the drafts are superseded. They keep their state if `onto` is a draft and
+the request has no resolutions.
+
+The merge follows each file through the changesets between the two revisions, in either direction. In each, the file stays, is renamed, or
+ends. A changeset renames a path if it deletes it, or writes it with another `copy_from`, and exactly one of its files is a copy of it.
+A draft's `copy_from` follows its source in the same way.
+
+A file that has ended continues if it is added again unchanged. Otherwise only the detector can pair it with a new file, first at the same
+path. That file must not be a recorded copy of another. The detector, which also finds the renames of workspaces and imports, tries in turn:

@@ -75,3 +75,23 @@ I began with the plan that each store seals by itself, with no log entry. Readin
 | A snapshot and a backup are flat directories of immutable files | Keep packs in `current/`, list them under the key `P`, link them with each checkpoint, and teach `isDataFile`, `verifyFile`, `verifyDirectory` and `BackupVerifier` the suffixes |
 | A deletion frees nothing until RocksDB compacts its blob files, and the Raft snapshot links the old ones | Compact the column, and then request a snapshot |
 | A miss reads one block of every index, and the writer keeps its entries in memory | Merge the sorted runs; bound a set to some millions of objects |
+
+## The basis of the sizing
+
+A store holds the whole history, unless it evicts old content. Django's main and 528 tags have 52,329 changesets, which change 248,266 files. After `piton store compact`, a store has 316 MB, 1.07 times Git's pack.
+In 14 ranges instead of one, a path has fewer versions in each, as in a larger repository:
+
+| | MB | Bytes for each changed file |
+|---|---|---|
+| Packs of file contents, which eviction moves to the bucket | 123 | 490 |
+| Packs of trees, and the packs' indexes | 37 | 150 |
+| RocksDB's objects: the tip, changesets, and Git's original commits | 96 | 390 |
+| The map of Git ids | 76 | 310 |
+| Other indexes | 39 | 160 |
+| The database | 371 | 1,490 |
+
+The next table multiplies those figures by 9 files a changeset, and assumes that the 90 GB are 1 million changesets. Deeper directories add trees, and binaries do not shrink.
+The larger figure for content assumes that each merge adds 68 KB, as the 90 GB did.
+
+The memory of the larger store is 32 GB so that 5 GB of Bloom filters stay in the page cache. A snapshot links every file, one for each 27 to 64 MB, while applying
+pauses. At 28 µs a link, that is up to 1 s for 1 TB.

@@ -74,3 +74,26 @@ not among them. A cache's objects, blames and history take another 5/12 by defau
 - A diff, grep, rebase or revert is bounded by its slot, one for each 100 MiB of heap, and by the limit for one request.
 - A parsed body is charged at most the whole `request` budget, though one of 64 MiB may need more on a 256 MiB host.
 - The estimates count a character as one byte in paths, and up to two in messages.
+
+## The budgets of 0.7.0
+
+Sizes are fractions of the heap.
+
+| Budget | Size | Holds |
+|---|---|---|
+| `request` | 1/4 | Request bodies, and the paths and files parsed from them. A body that outgrows its first reservation, as a chunked one above 256 KiB does, gets the 429 without a wait |
+| `upload` | 1/4 | Up to 4 MiB for each upload of a blob |
+| `comparison` | 1/8 | Contents above 256 KiB that a patch, a merge or a search for renames compares. Also the paths and trees of a rebase or a revert, above 4 MiB: about 1.5 KB for each file with a path of 90 characters, including those of `onto` that it searches for renames or finds in a moved directory. A comparison above the budget runs alone, and one above 3/4 of the heap is a 413. A merge that holds memory for its paths and finds none for its contents gets the 429 without a wait |
+| `response`, `miss`, `large` | 1/8 each | The objects of streamed responses |
+| `result` | 1/8 | Pages, blames and the responses of the binary protocol, above 64 KiB |
+| `plan` | 1/8 | The same for a large response, such as the list of a Git pack's objects |
+| `event` | 1/16 | The events that watches are sending, above 4 KiB. A watch that cannot get it is aborted, and resumes from its last `id` |
+| `compressor` | 1/4, mostly outside the heap | 1.5 MiB for each zstd archive, and 320 KiB for each gzip archive |
+| `connection` | 1/4 | 4 KiB for each connection (48 KiB with TLS), large headers, HTTP/2 streams and their unread data, and writes that wait for the client |
+
+Together, the budgets in the heap hold at most half of it. Each can always use an eighth of its size, and they share the rest.
+
+When the `connection` budget is full, the node closes the connections that have held the most for the longest, those without a token
+first, with a 429 if no response has begun. For the next second it also rejects headers above 3 KiB. It closes an HTTP/2
+connection that leaves 1,024 rejections unread, or sends 10,000 resets or pings in a second; without a token, 256 and 1,000.
+Connections between nodes are exempt.

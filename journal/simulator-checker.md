@@ -100,3 +100,29 @@ found by reading; the old version was not measured at this size.
 The repository has one commit and no merge conflicts, so real blames and conflicts cost somewhat more.
 
 [Unknown clock offsets](unknown-clock-offsets.md) later gave up that bound on memory for a stricter check.
+
+## The violations that 0.7.0 detects
+
+| Promise | A violation is |
+|---|---|
+| `durability` | A changeset that was acknowledged or read is missing from main, or was replaced, after all faults. An acknowledged draft is not found |
+| `linear-history` | Main has a gap, a fork, a merge twice or one that nobody sent. A merge landed over a change since its base. A conflict or a rejection has no cause, or a conflict omits a path |
+| `exact-content` | A checkout, file, blame or "not found" differs from the one changeset that was asked for or named |
+| `monotonic-main` | A read of main, or a merge, misses a changeset that any client had seen before it started |
+| `explicit-failure` | A merge that was rejected as unavailable or overloaded landed. A job ended with an undefined error, or never. A host could not repeat a read of a known id while its own and its region's caches were intact |
+| `atomic-stack` | A stack landed in part, out of order, or over a change to a path of any of its drafts. A read of main got a changeset inside a stack |
+| `complete-watch` | Over all its connections, a watch skipped, repeated, reordered or invented a changeset, or a heartbeat passed an undelivered one |
+
+- A merge with an unknown outcome is repeated under its key for up to a minute. If it stays unknown, main decides. If main
+  cannot be read back, the run fails with "main could not be read". Content, conflicts and watches are then checked only up
+  to the first sequence that such a merge may hold, so every reported violation is proven.
+- The same checks stop at the first changeset of main that no history sent, since a history may be missing. That changeset breaks `linear-history`.
+- A watch event counts as seen, for `monotonic-main`. A watch that does not reach main's tip within 50 s of its end breaks
+  `explicit-failure`.
+- `sim run` reads every acknowledged draft again after all faults. `sim replay` reads drafts and resumes watches only on
+  its own machine.
+- Events in one history are ordered exactly. Across histories, each clock has an unknown offset.
+- A response that names no changeset, such as that of `piton cat`, a "not found" or a conflict, counts as a read of any sequence at
+  which it is correct.
+- Correct diffs differ on repeated lines. The blame check therefore accepts any changeset that may have written a line;
+  for a unique line that one hunk introduced, there is exactly one.

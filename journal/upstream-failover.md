@@ -90,3 +90,20 @@ paused region cache would resume to thousands of handshakes.
 1,771 requests, and 1 to 5% more were abandoned hedges. A cache should see about 760 connections, with the warm-up hosts, and
 saw about 2,000. Handshakes queued for longer than the 3 s probe timeout, and each timeout closed the connection and started
 another. A connection that has never answered now gets 20 s, and the same start made 740 to 757 connections to each cache.
+
+## The SDK's rules in 0.7.0
+
+| Event | Behavior |
+|---|---|
+| A connection is refused or fails | The next node is tried at once. The failed node ranks last until a background probe succeeds, and behind the healthy ones for up to 1 s more, or 32 s if it keeps failing |
+| A node is unresponsive | The call is also sent to the next node after 1.5 times the median latency, between 100 ms and 2 s. The first response wins. Uploads, long polls, grep, patches, rebases, reverts and requests over 256 KiB are not hedged, and neither are `getJson` and `postJson`. Their node is probed after 1 s without a response |
+| Probes have found a node unresponsive, not ready or cut off from its upstream | Calls and streams that wait on it move to the next node, except an upload of more than 1 MiB |
+| A hedged call's response stalls for 1 s after its headers | The next node is tried |
+| `OVERLOADED` or `UNAVAILABLE` | One other node is tried |
+| A node is shutting down | The next node is tried at once, outside the budget |
+| An upload of more than 1 MiB fails | The content of a change is sent again for up to 12 s. `putBlob` sends its stream once; `BlobUploads.putBlob` can reopen it |
+| Any other error | Thrown at once |
+| A fetch breaks, or sends nothing for 1 s while there is another node | It resumes after the last complete object. Two attempts in a row without progress are `UNAVAILABLE` |
+| A node ends a fetch with an error | Thrown after the objects before it |
+| A watch breaks | It resumes after the last event. Start it at a `Revision.Id`, since a restore reuses sequences. Without TLS each watch holds one of a client's 2,048 connections to a node; further calls wait for one |
+| No response within the timeout, 12 s by default | `UNAVAILABLE` |

@@ -73,3 +73,30 @@ every other draft base is own work. Old workspaces have no marker, so they get t
 
 Each system call of each kind of publish is failed in turn, and before each call in turn a file is written. At `acaddf0` the second
 test lost the file from call 165 of the checkout on, and from call 36 in an empty directory.
+
+## The rules of 0.7.0
+
+| `DIR` is | The files appear by | After a kill or a full disk |
+|---|---|---|
+| Absent | One rename | No `DIR` |
+| Empty | One atomic exchange | An empty `DIR` or the new checkout |
+| A workspace | One atomic exchange of the smallest subtree that holds every change, which may be one file or `DIR` itself | The old checkout or the new one |
+
+An exchanged subtree has new directories and hard links to its unchanged files, so it takes time in proportion to its size.
+
+`DIR` is exchanged twice if the subtree has over 2,000 files, or holds the working directory or a directory with its own mode. A complete substitute of hard links takes
+the path `DIR`, the original is changed in place, and then it returns. After a kill in between, `DIR` holds the new checkout, and
+a process that was inside is in `.piton-staging-UID`, where files may be missing. Its next `piton` command moves it back. The original
+is removed instead if a command reaches `DIR` by its path first, or by a checkout beside it after an hour.
+
+Making a substitute takes time in proportion to `DIR`, so one of over 2,000 files stays in `.piton-staging-UID`, and each file keeps two links. The next checkout of the same paths
+then costs one scan, two looks at each directory of the spare, and its changes, if under 5,000 files differ. You may delete that spare at any time; a checkout beside it does so once `DIR` is gone, or after 7 idle days.
+`--in-place` needs no spare, but a kill can leave files missing.
+A whole `DIR` is staged in `.piton-staging-UID` beside it. A later checkout in the same parent removes what
+a killed one left there, except a file that was written into `DIR` meanwhile: the next command in `DIR` moves that
+to `.piton/saved`. Commands on one workspace are serialized by a lock, with a timeout of one minute. One whose working directory an
+exchange has displaced acts on the same path of the workspace.
+`update`, and a checkout that cannot rename, stage every incoming file under `.piton`, record their
+intent, remove `.piton/state`, remove every outgoing file, move every incoming file in, and write
+`.piton/state` last. While that file is absent, others may be missing. Any later command finishes the
+work first, without the server.
