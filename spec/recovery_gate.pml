@@ -24,7 +24,8 @@
  * CHECK_READ adds one read of OverlappedReads: it must include every entry that was committed
  * before it began. Each of NO_READ_QUORUM, NO_READ_GATE, NO_OWN_COMMIT and NO_READ_TABLES removes
  * one of its rules. With CHECK_READ_ENDS, a read that completes is a violation, which shows that
- * reads do complete.
+ * reads do complete. OTHER_READ adds a read of another round, which this read's round completes
+ * too. It began before this round's requests were sent, unless NO_ROUND_ORDER removes that rule.
  */
 
 #ifndef CAN_REPLACE
@@ -340,6 +341,7 @@ byte read_responders; /* by process */
 bool read_has_leader;
 byte read_result;     /* the entries through the leader's commit index */
 bool read_knows_replacement;
+byte other_required;  /* the entries committed when the other read began */
 
 #ifdef NO_READ_GATE
 #define CAN_RESPOND true
@@ -352,7 +354,7 @@ bool read_knows_replacement;
 #define CAN_REPORT_COMMIT (committed & BIT(read_term))
 #endif
 /* Any other read is correct, since the leader's commit index covers its whole log. */
-#if defined(NO_OWN_COMMIT) || defined(CHECK_READ_ENDS)
+#if defined(NO_OWN_COMMIT) || defined(CHECK_READ_ENDS) || defined(OTHER_READ)
 #define MAY_BE_STALE(term) committed
 #else
 #define MAY_BE_STALE(term) (committed & ~leader_log[term])
@@ -385,6 +387,19 @@ inline begin_read(term) {
   }
 }
 
+#ifdef NO_ROUND_ORDER
+#define CAN_BEGIN_OTHER_READ (!(read_has_leader && HAS_READ_QUORUM))
+#else
+#define CAN_BEGIN_OTHER_READ (read_term == 0)
+#endif
+
+inline begin_other_read() {
+  d_step {
+    i == 0 && other_required == 0 && committed != 0 && CAN_BEGIN_OTHER_READ ->
+    other_required = committed
+  }
+}
+
 inline respond_to_read() {
   d_step {
     IS_RUNNING && read_term != 0 && !(read_responders & BIT(i)) && CAN_RESPOND &&
@@ -401,7 +416,8 @@ inline respond_to_read() {
 #ifdef CHECK_READ_ENDS
     assert(!(read_has_leader && HAS_READ_QUORUM))
 #else
-    assert(!(read_has_leader && HAS_READ_QUORUM) || (read_required & ~read_result) == 0)
+    assert(!(read_has_leader && HAS_READ_QUORUM) ||
+           ((read_required | other_required) & ~read_result) == 0)
 #endif
   }
 }
@@ -414,6 +430,9 @@ active [PROCESSES] proctype run_voter() {
   :: begin_read(1)
   :: begin_read(2)
   :: respond_to_read()
+#endif
+#ifdef OTHER_READ
+  :: begin_other_read()
 #endif
   :: take_node_step()
   :: take_peer_step((_pid + 1) % PROCESSES)
