@@ -28,6 +28,9 @@ public final class Router implements AutoCloseable {
   private static final long KEEP_ALIVE_MILLIS = 20_000;
   private static final Duration MONITOR_INTERVAL = Duration.ofMillis(50);
 
+  /** The first node that is reachable after a partition may be neither near nor the leader. */
+  private static final Duration URGENT_REPAIR_TIME = Duration.ofSeconds(2);
+
   /**
    * @param affinityKey if not null, ranks the nodes by rendezvous hashing
    * @param timeout how long a call may go without a response
@@ -85,6 +88,7 @@ public final class Router implements AutoCloseable {
    */
   private void runMonitorLoop() {
     try {
+      Deadline urgentUntil = Deadline.after(Duration.ZERO);
       while (true) {
         for (Endpoint endpoint : endpoints) {
           selector.requestProbe(endpoint);
@@ -97,7 +101,10 @@ public final class Router implements AutoCloseable {
         while (options.policy().probing == Probing.CONTINUOUS && !nextKeepAlive.isExpired()) {
           Thread.sleep(MONITOR_INTERVAL);
           sendDueProbes();
-          boolean isUrgent = selector.isEveryEndpointDown();
+          if (selector.isEveryEndpointDown()) {
+            urgentUntil = Deadline.after(URGENT_REPAIR_TIME);
+          }
+          boolean isUrgent = !urgentUntil.isExpired();
           for (Endpoint endpoint : endpoints) {
             endpoint.repairConnections(isUrgent, () -> selector.requestProbe(endpoint));
           }

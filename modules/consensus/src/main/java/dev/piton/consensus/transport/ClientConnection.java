@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Pipelined calls to one peer, which queue while the connection is established. Thread-safe. */
 final class ClientConnection {
-  private static final int CONNECT_TIMEOUT_MILLIS = 1000;
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(1);
   private static final long RECONNECT_DELAY_NANOS = Duration.ofMillis(50).toNanos();
 
   /** A slow TLS handshake on a loaded machine must outlive the first call's timeout. */
@@ -47,8 +47,8 @@ final class ClientConnection {
   /** Connects, then completes calls until the connection fails. Runs on its own thread. */
   void run(String nodeId, MutualTls tls, AddressBook addressBook) {
     try {
-      channel.socket.connect(
-          new InetSocketAddress(peer.host(), peer.port()), CONNECT_TIMEOUT_MILLIS);
+      var address = new InetSocketAddress(peer.host(), peer.port());
+      channel.attachSocket(Connector.connectSocket(address, CONNECT_TIMEOUT));
       DataInputStream input = channel.start(tls.secureSocket(channel.socket, true));
       Handshake handshake = Handshake.decode(channel.readFrame(input), nodeId);
       incarnations.mergeTable(handshake.incarnations());

@@ -29,7 +29,9 @@ final class FrameChannel implements AutoCloseable {
 
   private static final Frame END_OF_STREAM = new Frame(0, MessageType.ERROR, new byte[0]);
 
-  final Socket socket;
+  /** Replaced only by {@link #attachSocket}. */
+  volatile Socket socket;
+
   private final BlockingQueue<Frame> sendQueue = new LinkedBlockingQueue<>(MAX_QUEUED_FRAMES);
 
   /** Set before any frame is read or written. */
@@ -37,6 +39,15 @@ final class FrameChannel implements AutoCloseable {
 
   FrameChannel(Socket socket) {
     this.socket = socket;
+  }
+
+  /** Replaces the unconnected socket. Throws, and closes {@code connected}, if this is closed. */
+  synchronized void attachSocket(Socket connected) throws IOException {
+    if (socket.isClosed()) {
+      connected.close();
+      throw new IOException("the channel is closed");
+    }
+    socket = connected;
   }
 
   /** Starts writing queued frames to {@code tlsSocket}, and returns the stream to read from. */
@@ -101,7 +112,7 @@ final class FrameChannel implements AutoCloseable {
 
   /** Closes the TCP socket rather than the TLS one, whose close waits for a blocked writer. */
   @Override
-  public void close() {
+  public synchronized void close() {
     try {
       socket.close();
     } catch (IOException e) {
