@@ -151,7 +151,8 @@ final class StoreBackend implements Backend {
   @Override
   public boolean isIsolated() {
     LogStatus log = status.readLogStatus();
-    return log.role() == LogStatus.Role.FOLLOWER && log.lagMillis() >= MAX_CURRENT_LAG_MILLIS;
+    return log.role() == LogStatus.Role.FOLLOWER
+        && (log.lagMillis() >= MAX_CURRENT_LAG_MILLIS || store.getLog().isBehindAfterOutage());
   }
 
   @Override

@@ -315,6 +315,11 @@ public final class Replica implements ReplicatedLog {
   }
 
   @Override
+  public boolean isBehindAfterOutage() {
+    return raftNode.isBehindAfterOutage();
+  }
+
+  @Override
   public long getOversizedSnapshotBytes() {
     return storage.snapshots.getOversizedBytes();
   }
