@@ -223,8 +223,17 @@ final class CacheBackend implements Backend {
 
   @Override
   public boolean isIsolated() {
-    return upstream.isIsolated();
+    if (upstream.isIsolated()) {
+      catchUpDeadline = dev.piton.api.Deadline.after(java.time.Duration.ofSeconds(3));
+      return true;
+    }
+    return config.role() == dev.piton.config.Role.CENTRAL
+        && !catchUpDeadline.isExpired()
+        && cache.isFeedBehind();
   }
+
+  private volatile dev.piton.api.Deadline catchUpDeadline =
+      dev.piton.api.Deadline.after(java.time.Duration.ZERO);
 
   @Override
   public List<Route> getRoutes() {
