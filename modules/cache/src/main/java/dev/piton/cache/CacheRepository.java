@@ -311,10 +311,6 @@ public abstract sealed class CacheRepository implements Repository, AutoCloseabl
     gitIndex.evictMemory();
   }
 
-  public boolean isFeedBehind() {
-    return !tips.hasFeed() || tips.getFeedLag() > 64;
-  }
-
   public CacheStatus getStatus() {
 
     return new CacheStatus(

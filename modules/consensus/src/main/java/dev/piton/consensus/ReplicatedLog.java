@@ -84,14 +84,6 @@ public interface ReplicatedLog extends AutoCloseable {
     return false;
   }
 
-  /**
-   * Returns whether this replica hears a leader again, and has yet to apply what was committed
-   * meanwhile. Does not block.
-   */
-  default boolean isBehindAfterOutage() {
-    return false;
-  }
-
   /** Returns the size of a snapshot that this replica needs and has no space for, or else 0. */
   default long getOversizedSnapshotBytes() {
     return 0;

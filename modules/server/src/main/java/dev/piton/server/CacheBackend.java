@@ -223,17 +223,8 @@ final class CacheBackend implements Backend {
 
   @Override
   public boolean isIsolated() {
-    if (upstream.isIsolated()) {
-      catchUpDeadline = dev.piton.api.Deadline.after(java.time.Duration.ofSeconds(3));
-      return true;
-    }
-    return config.role() == dev.piton.config.Role.CENTRAL
-        && !catchUpDeadline.isExpired()
-        && cache.isFeedBehind();
+    return upstream.isIsolated();
   }
-
-  private volatile dev.piton.api.Deadline catchUpDeadline =
-      dev.piton.api.Deadline.after(java.time.Duration.ZERO);
 
   @Override
   public List<Route> getRoutes() {

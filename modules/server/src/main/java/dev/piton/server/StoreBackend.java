@@ -151,8 +151,7 @@ final class StoreBackend implements Backend {
   @Override
   public boolean isIsolated() {
     LogStatus log = status.readLogStatus();
-    return log.role() == LogStatus.Role.FOLLOWER
-        && (log.lagMillis() >= MAX_CURRENT_LAG_MILLIS || store.getLog().isBehindAfterOutage());
+    return log.role() == LogStatus.Role.FOLLOWER && log.lagMillis() >= MAX_CURRENT_LAG_MILLIS;
   }
 
   @Override

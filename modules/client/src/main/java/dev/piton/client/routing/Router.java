@@ -28,9 +28,6 @@ public final class Router implements AutoCloseable {
   private static final long KEEP_ALIVE_MILLIS = 20_000;
   private static final Duration MONITOR_INTERVAL = Duration.ofMillis(50);
 
-  /** The first node that is reachable after a partition may be neither near nor the leader. */
-  private static final Duration URGENT_REPAIR_TIME = Duration.ofSeconds(2);
-
   /**
    * @param affinityKey if not null, ranks the nodes by rendezvous hashing
    * @param timeout how long a call may go without a response
@@ -88,7 +85,6 @@ public final class Router implements AutoCloseable {
    */
   private void runMonitorLoop() {
     try {
-      Deadline urgentUntil = Deadline.after(Duration.ZERO);
       while (true) {
         for (Endpoint endpoint : endpoints) {
           selector.requestProbe(endpoint);
@@ -101,10 +97,7 @@ public final class Router implements AutoCloseable {
         while (options.policy().probing == Probing.CONTINUOUS && !nextKeepAlive.isExpired()) {
           Thread.sleep(MONITOR_INTERVAL);
           sendDueProbes();
-          if (selector.isEveryEndpointDown()) {
-            urgentUntil = Deadline.after(URGENT_REPAIR_TIME);
-          }
-          boolean isUrgent = !urgentUntil.isExpired();
+          boolean isUrgent = selector.isEveryEndpointDown();
           for (Endpoint endpoint : endpoints) {
             endpoint.repairConnections(isUrgent, () -> selector.requestProbe(endpoint));
           }

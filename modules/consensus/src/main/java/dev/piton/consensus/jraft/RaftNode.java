@@ -54,7 +54,6 @@ final class RaftNode implements GatedReplica {
   private final ReplicatedStateMachine machine;
   private final NodeLock nodeLock;
   private final AtomicLong leaderCommitIndex = new AtomicLong();
-  private final OutageCatchUp outageCatchUp = new OutageCatchUp(System.nanoTime());
   private volatile Progress lastProgress = new Progress(0, 0);
   private final ReplicaStorage storage;
   private volatile boolean isInitialized;
@@ -195,11 +194,6 @@ final class RaftNode implements GatedReplica {
    */
   void recordLeaderCommit(long index) {
     leaderCommitIndex.accumulateAndGet(index, Math::max);
-    outageCatchUp.recordAppend(index, System.nanoTime());
-  }
-
-  boolean isBehindAfterOutage() {
-    return outageCatchUp.isBehind(getCommitState().getAppliedIndex());
   }
 
   void recordProgress(CommitLag lag) {

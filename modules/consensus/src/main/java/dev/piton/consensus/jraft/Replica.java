@@ -315,11 +315,6 @@ public final class Replica implements ReplicatedLog {
   }
 
   @Override
-  public boolean isBehindAfterOutage() {
-    return raftNode.isBehindAfterOutage();
-  }
-
-  @Override
   public long getOversizedSnapshotBytes() {
     return storage.snapshots.getOversizedBytes();
   }
