@@ -44,6 +44,7 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 - [A read of main in one round trip from every region](three-regions-read.md)
 - [Faults and bulk data between regions](three-regions-faults.md)
 - [The tail of a read of main, and lands after a heal](three-regions-tail.md)
+- [Where the seconds after a heal go](heal-of-a-region.md)
 - [When a damaged store may discard its state](damaged-store-recovery.md)
 - [Full and unusable disks](full-disk.md)
 - [A voter that misses a membership change](membership-changes.md)

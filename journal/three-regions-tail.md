@@ -20,7 +20,7 @@ connection. The leader's own read needs any one of three distant stores, and so 
 |---|---|
 | Send each request on two connections | No: a fifth message for each round, and rounds are most of a store's processor time |
 | Return the tip at the read index, or apply before the commit | Not built: the data does not blame the apply |
-| Overlapping rounds alternate between two connections, and a confirmed round completes the earlier ones | Built. It adds no message, and no clock: the later round's requests were sent after those reads began |
+| Overlapping rounds alternate between two connections, and a confirmed round completes the earlier ones | Built. It adds no message, and no clock: the later round's requests were sent after those reads began. `OTHER_READ` in `spec/` checks this, and finds a stale read if an earlier round may complete a later one |
 
 A proxy cannot show this, so three network namespaces were joined by `tun` devices and a program that delays each packet by 40 ms. Through them, a bare echo of 600 requests a second, three runs of 60 s side by side:
 
@@ -77,4 +77,4 @@ After 36 s, the leader's region loses all packets for 9 s. The versions alternat
 The request threads of a follower that serves reads went from 0.28 to 0.31 cores to 0.17, which is the first wait's gain by itself. This repository's pages fit either cache.
 
 **The rule for hedges shows no gain here.** This leader had idle cores, and no cache had a second one to hedge to, so the five seconds did not occur with either version. Only a run on many machines can show that they are gone.
-The healed region's lands are normal after about 2 s, where 1.5 are required.
+The healed region's lands are normal after about 2 s, where 1.5 are required. [With jobs it takes longer](heal-of-a-region.md).
