@@ -326,7 +326,8 @@ public final class CheckpointFiles {
 
   private static IOException classifyFailure(Path path, RocksDBException failure) {
     String message = "cannot verify path=" + path + ": " + failure.getMessage();
-    return Database.hasCode(failure, Status.Code.IOError) && !SystemError.EIO.isCauseOf(failure)
+    return RocksFailures.hasCode(failure, Status.Code.IOError)
+            && !SystemError.EIO.isCauseOf(failure)
         ? new IOException(message, failure)
         : new CorruptLogException(message, failure);
   }

@@ -22,8 +22,6 @@ import java.util.concurrent.locks.StampedLock;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyDescriptor;
@@ -66,11 +64,6 @@ final class Database implements AutoCloseable {
 
   /** Below the time for which a cache waits, so that it can still ask another store. */
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
-
-  /** The contexts in which RocksDB's POSIX layer reports a failure to open or read a file. */
-  private static final Pattern READ_FAILURE =
-      Pattern.compile(
-          "(?i)while (pread|reading|stat a file|open a file for random read|opening a file for sequentially reading)");
 
   private final DiskReads reads = new DiskReads(READ_TIMEOUT);
   private final DatabaseDirectory directory;
@@ -155,7 +148,7 @@ final class Database implements AutoCloseable {
     try {
       return Optional.ofNullable(rocks.get(getHandle(column), options.getMemoryReadOptions(), key));
     } catch (RocksDBException e) {
-      if (hasCode(e, Status.Code.Incomplete)) {
+      if (RocksFailures.hasCode(e, Status.Code.Incomplete)) {
         return Optional.empty();
       }
       throw e;
@@ -396,30 +389,14 @@ final class Database implements AutoCloseable {
    * The caller decides what follows from a failed write, or from a lack of descriptors or memory.
    */
   private PitonException reportFailure(RocksDB rocks, RocksDBException failure) {
-    if (isDamage(failure) || findMissingFile(rocks).isPresent()) {
+    if (RocksFailures.isDamage(failure) || findMissingFile(rocks).isPresent()) {
       return reportCorruption(failure);
     }
     String message = "the database failed: " + failure.getMessage();
-    boolean isTransient =
-        Stream.of(SystemError.EMFILE, SystemError.ENFILE, SystemError.ENOMEM)
-            .anyMatch(error -> error.isCauseOf(failure));
-    if (isReadFailure(failure) && !isTransient) {
+    if (RocksFailures.isReadFailure(failure) && !RocksFailures.isTransient(failure)) {
       fatalErrorHandler.accept(new IOException(message, failure));
     }
     return PitonException.unavailable(message, failure);
-  }
-
-  private static boolean isDamage(RocksDBException failure) {
-    return hasCode(failure, Status.Code.Corruption)
-        || (isReadFailure(failure) && SystemError.EIO.isCauseOf(failure));
-  }
-
-  /**
-   * A compaction's failed read is reported by the next write, so only the message identifies one.
-   */
-  private static boolean isReadFailure(RocksDBException failure) {
-    return hasCode(failure, Status.Code.IOError)
-        && READ_FAILURE.matcher(String.valueOf(failure.getMessage())).find();
   }
 
   /** RocksDB opens a blob file only when it reads it. */
@@ -484,7 +461,7 @@ final class Database implements AutoCloseable {
       }
     } catch (RocksDBException e) {
       String message = "cannot open the database in directory=" + path + ": " + e.getMessage();
-      throw isDamage(e) || SystemError.ENOENT.isCauseOf(e)
+      throw RocksFailures.isDamage(e) || SystemError.ENOENT.isCauseOf(e)
           ? new CorruptLogException(message, e)
           : new IOException(message, e);
     }
@@ -513,10 +490,6 @@ final class Database implements AutoCloseable {
     } finally {
       lock.unlockWrite(stamp);
     }
-  }
-
-  static boolean hasCode(RocksDBException error, Status.Code code) {
-    return error.getStatus() != null && error.getStatus().getCode() == code;
   }
 
   @Override
