@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.DraftService;
 import dev.piton.api.DraftState;
+import dev.piton.api.Lookups;
 import dev.piton.api.Ref;
 import dev.piton.api.RefName;
 import dev.piton.api.RefService;
@@ -13,7 +14,6 @@ import dev.piton.api.Want;
 import dev.piton.model.BlobId;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Decoder;
-import dev.piton.model.ErrorCode;
 import dev.piton.model.ObjectId;
 import dev.piton.model.PitonException;
 import dev.piton.store.storage.UploadTable.Upload;
@@ -221,7 +221,7 @@ public final class StateComparison {
 
     @Override
     public boolean hasLand(Tip tip) {
-      return isFound(() -> peer.resolveSequence(tip.sequence()))
+      return Lookups.isFound(() -> peer.resolveSequence(tip.sequence()))
           && peer.resolveSequence(tip.sequence()).equals(tip.changeset());
     }
 
@@ -248,20 +248,8 @@ public final class StateComparison {
 
     private boolean hasUpload(ObjectId id) {
       return id instanceof BlobId blob
-          ? isFound(() -> peer.findBlob(blob))
-          : isFound(() -> peer.fetch(List.of(new Want.Single(id)), _ -> {}));
-    }
-
-    private static boolean isFound(Runnable read) {
-      try {
-        read.run();
-        return true;
-      } catch (PitonException e) {
-        if (e.getCode() != ErrorCode.NOT_FOUND) {
-          throw e;
-        }
-        return false;
-      }
+          ? Lookups.isFound(() -> peer.findBlob(blob))
+          : Lookups.isFound(() -> peer.fetch(List.of(new Want.Single(id)), _ -> {}));
     }
   }
 }

@@ -3,9 +3,9 @@ package dev.piton.workspace.commit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.piton.api.Caller;
+import dev.piton.api.Lookups;
 import dev.piton.api.Repository;
 import dev.piton.model.ChangesetId;
-import dev.piton.model.ErrorCode;
 import dev.piton.model.ObjectKind;
 import dev.piton.model.PitonException;
 import dev.piton.model.StoredObject;
@@ -28,15 +28,7 @@ final class RevertReceipts {
   }
 
   static boolean hasReceipt(Repository repository, ChangesetId change) {
-    try {
-      var _ = repository.readObject(createReceipt(change).id());
-      return true;
-    } catch (PitonException e) {
-      if (e.getCode() != ErrorCode.NOT_FOUND) {
-        throw e;
-      }
-      return false;
-    }
+    return Lookups.isFound(() -> repository.readObject(createReceipt(change).id()));
   }
 
   /** This is a stored format. */

@@ -1,5 +1,6 @@
 package dev.piton.workspace.update;
 
+import dev.piton.api.Lookups;
 import dev.piton.api.Repository;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
@@ -32,7 +33,7 @@ public record LostBase(List<RepositoryPath> replaceablePaths, List<RepositoryPat
   /** Returns whether {@code failure} is due to the loss of {@code base}. */
   public static boolean isCause(PitonException failure, Repository repository, ChangesetId base) {
     return failure.getCode() == ErrorCode.NOT_FOUND
-        && !isFound(() -> repository.readChangeset(base));
+        && !Lookups.isFound(() -> repository.readChangeset(base));
   }
 
   public static String describeLoss(ChangesetId base) {
@@ -60,7 +61,7 @@ public record LostBase(List<RepositoryPath> replaceablePaths, List<RepositoryPat
         if (!version.equals(versions.remove(entry.path()))) {
           boolean isReplaceable =
               files.matchesEntry(entry, workspace.getExecutableBit())
-                  && isFound(() -> repository.findBlob(version.blob()));
+                  && Lookups.isFound(() -> repository.findBlob(version.blob()));
           (isReplaceable ? result.replaceablePaths : result.keptPaths).add(entry.path());
         }
       }
@@ -69,17 +70,5 @@ public record LostBase(List<RepositoryPath> replaceablePaths, List<RepositoryPat
       }
     }
     return result;
-  }
-
-  private static boolean isFound(Runnable read) {
-    try {
-      read.run();
-      return true;
-    } catch (PitonException e) {
-      if (e.getCode() != ErrorCode.NOT_FOUND) {
-        throw e;
-      }
-      return false;
-    }
   }
 }
