@@ -130,11 +130,12 @@ Uncompressed content is now hashed without a copy, which was not measured alone.
 | **The scan marks its hits** | 96 | 999 | 5.6 |
 | Hosts of 8 MiB: 0.6.0; before | 86; 86 | 157; 165 | 1.4; 1.5 |
 
-The latency on four cores was too noisy to show the effect, and the original run was not repeated.
+**The tail remains.** The original run at `3a080b2b`, alternately on 20 cores and a new seed, had a p99 of 89, 53 and 37 ms against 30, 26 and 27, with 4% more upstream requests. The three pairs waited 82, 60 and 2 s for the hypervisor.
 
 **Cold checkouts of the small repository.** On tmpfs, `RWF_NOWAIT` fails, so every read had a hand-off; it is now read without the flag.
 On ext4, with two cores and the same store, the third interval of new nodes gave 310 checkouts per CPU second for 0.6.0, 391 before these changes and 325 after; the second 211, 254 and 283. Compilers took a fifth to a third.
-So the gap did not appear there. **The benchmark's row was not repeated.**
+So the gap did not appear there. **The benchmark's row still has it:** 259, 281 and 313 against 338, 337 and 268, on 12 cores beside the runs above, which is 17% at the median. Its cause is unknown.
+Both runs end while the compilers still work, so the next step is to count their CPU time apart.
 
 ## A land of 5,000 files: not solved
 
