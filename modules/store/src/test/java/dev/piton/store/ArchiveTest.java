@@ -262,6 +262,34 @@ class ArchiveTest {
     assertThat(restore(8L).sequence()).isEqualTo(8);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pruningKeepsWhatPrecedesADamagedCheckpoint(boolean isDeleted) throws IOException {
+    startPruningCluster(Duration.ofDays(3));
+    List<String> expiredKeys = listKeys("/log/");
+    landAroundCheckpoint();
+    List<String> intactKeys = listKeys("/files/");
+    landAroundCheckpoint();
+    List<String> damagedKeys = new ArrayList<>(listKeys("/files/"));
+    damagedKeys.removeAll(intactKeys);
+    cluster.clockSkew = Duration.ofDays(-2);
+    landAroundCheckpoint(); // The scrub checks only this one.
+    for (String key : damagedKeys) {
+      if (isDeleted) {
+        bucket.deleteObject(key);
+      } else {
+        bucket.writeBytes(key, new byte[bucket.readBytes(key).length]);
+      }
+    }
+    cluster.clockSkew = Duration.ofDays(-4);
+
+    waitUntil(() -> {
+      cluster.getLeader().findArchiver().orElseThrow().requestScrub();
+      return Collections.disjoint(listKeys("/log/"), expiredKeys); // A pass deletes them last.
+    });
+    assertThat(restore(4L).sequence()).isEqualTo(4);
+  }
+
   @Test
   void pruningKeepsWhatTheLastExpiredCheckpointNeeds() throws IOException {
     startPruningCluster(Duration.ZERO);

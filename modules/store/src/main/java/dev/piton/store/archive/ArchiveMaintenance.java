@@ -54,7 +54,7 @@ final class ArchiveMaintenance {
     this.logClient = logClient;
     this.workDirectory = workDirectory;
     this.scrubber = new ArchiveScrubber(uploader);
-    this.pruner = retention == null ? null : new ArchivePruner(history, retention);
+    this.pruner = retention == null ? null : new ArchivePruner(history, scrubber, retention);
   }
 
   LogUploader getUploader() {

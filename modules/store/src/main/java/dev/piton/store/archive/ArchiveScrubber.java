@@ -42,6 +42,11 @@ final class ArchiveScrubber {
     return damagedKeys.contains(history.formatKey(item));
   }
 
+  /** Returns whether {@code item} is in the last checkpoint, and passed its check within a week. */
+  boolean isIntact(ArchivedHistory.ArchivedFile item) {
+    return intactKeys.contains(history.formatKey(item));
+  }
+
   /** The next pass reads again what the new checkpoint has kept of the damaged files. */
   void clearDamage() {
     damagedKeys.clear();

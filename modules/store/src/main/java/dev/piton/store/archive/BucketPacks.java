@@ -2,6 +2,7 @@ package dev.piton.store.archive;
 
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Expiry;
 import dev.piton.api.Deadline;
 import dev.piton.bucket.Bucket;
 import dev.piton.io.BlockingCalls;
@@ -33,14 +34,21 @@ public final class BucketPacks implements EvictedPacks {
 
   private record Block(SealedFile pack, long offset) {}
 
+  /** A failed read is a value, since Caffeine prints the stack trace of a failed load. */
+  private record CompletedRead(CompletableFuture<byte[]> result) {
+    Duration getLifetime() {
+      return result.isCompletedExceptionally() ? Duration.ZERO : BLOCK_LIFETIME;
+    }
+  }
+
   private final BucketOptions.Opener opener;
   private final Semaphore waiterPermits = new Semaphore(MAX_WAITER_COUNT);
   private final Semaphore requestPermits = new Semaphore(MAX_REQUEST_COUNT);
-  private final AsyncCache<Block, byte[]> blocks =
+  private final AsyncCache<Block, CompletedRead> blocks =
       Caffeine.newBuilder()
           .executor(Runnable::run)
           .maximumSize(Math.max(4, Runtime.getRuntime().maxMemory() / 32 / BLOCK_BYTES))
-          .expireAfterWrite(BLOCK_LIFETIME)
+          .expireAfter(Expiry.<Block, CompletedRead>writing((_, read) -> read.getLifetime()))
           .buildAsync();
 
   /** After a timeout, reads fail at once until then. */
@@ -57,12 +65,12 @@ public final class BucketPacks implements EvictedPacks {
     }
     try {
       long firstOffset = offset - offset % BLOCK_BYTES;
-      List<CompletableFuture<byte[]>> started = new ArrayList<>();
+      List<CompletableFuture<CompletedRead>> started = new ArrayList<>();
       // The last is read ahead.
       for (long start = firstOffset;
           start < Math.min(pack.sizeBytes(), offset + length + BLOCK_BYTES);
           start += BLOCK_BYTES) {
-        started.add(blocks.get(new Block(pack, start), (block, _) -> startRead(block)));
+        started.add(blocks.get(new Block(pack, start), (block, _) -> loadBlock(block)));
       }
       Deadline deadline = Deadline.after(READ_TIMEOUT);
       ByteBuffer result = ByteBuffer.allocate(length);
@@ -75,6 +83,11 @@ public final class BucketPacks implements EvictedPacks {
     } finally {
       waiterPermits.release();
     }
+  }
+
+  private CompletableFuture<CompletedRead> loadBlock(Block block) {
+    CompletableFuture<byte[]> result = startRead(block);
+    return result.handle((_, _) -> new CompletedRead(result));
   }
 
   private CompletableFuture<byte[]> startRead(Block block) {
@@ -98,11 +111,11 @@ public final class BucketPacks implements EvictedPacks {
     });
   }
 
-  private byte[] awaitBlock(CompletableFuture<byte[]> block, Deadline deadline) throws IOException {
+  private byte[] awaitBlock(CompletableFuture<CompletedRead> block, Deadline deadline) throws IOException {
     if (!deadline.awaitCompletion(block)) {
       nextAttempt = Deadline.after(READ_TIMEOUT);
       throw new IOException("the bucket did not respond within timeout=" + READ_TIMEOUT);
     }
-    return BlockingCalls.<byte[], IOException>awaitResult(block);
+    return BlockingCalls.<byte[], IOException>awaitResult(block.resultNow().result());
   }
 }
