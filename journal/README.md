@@ -196,6 +196,7 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 - [Independent check of packs, the bucket and eviction](storage-check-0.7.0.md)
 - [Independent check of caches, hosts and changed tests in 0.7.0](host-check-0.7.0.md)
 - [Independent check of parallel Git ids, pruning and early sealing](git-and-pruning-check.md)
+- [Clones of a long history wait in turn](clones-wait-in-turn.md)
 - [The upgrade from 0.6.0, and the earlier reproductions](upgrade-check-0.7.0.md)
 - [The manual: what it keeps, and why it exceeds 35,000 words](manual.md)
 - [Design review](design-review.md)

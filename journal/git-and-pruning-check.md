@@ -45,13 +45,19 @@ instead of main's. `CachedGitIndexTest` fails without it.
 | click: an existing clone pulls after sealing, pushes two drafts, lands them and rebases | Worked. Clones from 5 nodes had the same main and tags and passed `fsck --strict`; the script's timeout ended the sixth |
 | `sim run --observe-main`, stores in 3 regions; the leader paused, frozen, slowed, killed, and cut off in each direction; a region cut off | 6,064 jobs, no error, every promise kept. Outside the cut region no job took over 1.9 s. A first run failed only because its trace had Git jobs, which `--jobs sdk` rejects |
 
+## Fixed afterwards
+
+**4 of 8 concurrent clones of that Django were refused** with "the plan memory is in use": see [clones wait in turn](clones-wait-in-turn.md).
+
+**The pruner did not check its base,** and the scrub reads only the last checkpoint, so pruning could delete the checkpoint that replaces a damaged one.
+It now hashes the base's files first, except the packs that the scrub has read within a week. A damaged checkpoint is passed over for the one before it.
+A whole trial restore was rejected, since it needs the repository's size on the leader's disk. The log after the base is not checked: a gap there
+stops a restore from an earlier checkpoint too. The cost is one download of the database for each base and leadership.
+
+**A failed read of the bucket put Caffeine's stack trace, which is not JSON, into the log.** The cache now holds a failure as a value that expires at once.
+
 ## Not fixed
 
-- **Of 8 concurrent clones of that Django, 4 were refused** with "the plan memory is in use", on the host after 9 s and on a store after 18 s. No node
-  ran out of memory. From the code: the selection of over about 2,000 commits is large, and precedes the pack, where Git accepts no keep-alive, so it waits only until its deadline.
-  A silent wait would help, but needs a test against the idle timeouts of the server and of `git-remote-piton`.
-- Small reads beside those clones all succeeded. Their p99 rose from 17 ms to 62 ms on the host, and to 110 ms on the store.
-- A failed read of the bucket also puts Caffeine's stack trace, which is not JSON, into the store's log.
-- From the code: the pruner does not check its base. If that checkpoint is damaged, it deletes the earlier one that could have replaced it.
+- Small reads beside 8 concurrent clones of that Django all succeeded. Their p99 rose from 17 ms to 62 ms on the host, and to 110 ms on the store.
 
 Not tried: S3, power loss, cancelled clones, and a history large enough that derivation lags for long.

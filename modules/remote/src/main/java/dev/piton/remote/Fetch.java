@@ -45,6 +45,7 @@ final class Fetch implements Closeable {
   private final Namespace.Wants wants;
   private final List<CommitNode> haves;
   private final boolean wantsBranch;
+  private @Nullable Supplier<CommitSelection> commitSelector;
   private @Nullable CommitSelection commits;
   private @Nullable PackRelay relay;
   private @Nullable List<String> shallowLines;
@@ -56,8 +57,7 @@ final class Fetch implements Closeable {
     this.request = request;
     this.response = response;
     // A relay times out unless the response begins.
-    this.keepAliveTime =
-        Deadline.after(response.acceptsKeepAlive() ? Duration.ZERO : KEEP_ALIVE_INTERVAL);
+    this.keepAliveTime = Deadline.after(response.isRelayed() ? Duration.ZERO : KEEP_ALIVE_INTERVAL);
     this.wants = computeWithMemory(() -> namespace.resolveWants(request));
     this.wantsBranch =
         !request.getHaves().isEmpty()
@@ -124,21 +124,16 @@ final class Fetch implements Closeable {
   /** Selects the commits, and returns the lines that tell the client its new shallow boundary. */
   List<String> listShallowLines() throws IOException {
     if (shallowLines == null) {
-      if (response.acceptsKeepAlive()) {
-        RequestContext.getCurrent().setHeartbeatSender(this::trySendKeepAlive);
-      }
+      // Git does not repeat a request that was shed.
+      RequestContext.getCurrent().setHeartbeatSender(this::trySendKeepAlive);
       ClientState client = readClientState();
       long excludedSequence =
           request.getExcludedRefs().stream().mapToLong(this::resolveExcludedRef).max().orElse(0);
-      commits =
-          planOrRelay(() ->
+      commitSelector =
+          () ->
               CommitSelection.select(
-                  objects,
-                  request,
-                  client,
-                  wants.commits(),
-                  excludedSequence,
-                  this::sendKeepAlive));
+                  objects, request, client, wants.commits(), excludedSequence, this::sendKeepAlive);
+      commits = planOrRelay(commitSelector);
       shallowLines =
           commits == null
               ? requireNonNull(relay).getShallowLines()
@@ -190,8 +185,6 @@ final class Fetch implements Closeable {
         .filter(commit -> commit.commit().isOnMain() || commit.parents().isEmpty())
         .limit(1)
         .forEach(commit -> response.recordCommit(commit.getId()));
-    // Git does not repeat a request that was shed.
-    RequestContext.getCurrent().setHeartbeatSender(() -> hasSideBand && trySendKeepAlive());
     try {
       ObjectSelection selection = relay != null ? null : planOrRelay(this::selectObjects);
       response.reserveMemory(
@@ -224,7 +217,10 @@ final class Fetch implements Closeable {
   }
 
   private ObjectSelection selectObjects() {
-    CommitSelection selectedCommits = requireNonNull(commits);
+    // A wait for memory ends the charge for the commits, so the next attempt selects them again.
+    CommitSelection selectedCommits =
+        commits != null ? commits : requireNonNull(commitSelector).get();
+    commits = null;
     ObjectSelection selection = new ObjectSelection(objects, selectedCommits, this::sendKeepAlive);
     // A wanted tree is walked whole, so it precedes any comparison with a base.
     selection.addWantedObjects(wants.otherObjects(), wants.filter());
@@ -247,7 +243,6 @@ final class Fetch implements Closeable {
         throw e;
       }
     }
-    commits = null;
     relay =
         PackRelay.open(
             upstream, request, haves.stream().map(CommitNode::getId).toList(), this::sendKeepAlive);
@@ -272,9 +267,12 @@ final class Fetch implements Closeable {
     }
   }
 
+  /** A client that accepts no keep-alive waits without one. */
   private boolean trySendKeepAlive() {
     try {
-      response.getWriter().sendKeepAlive();
+      if (response.acceptsKeepAlive()) {
+        response.getWriter().sendKeepAlive();
+      }
       return true;
     } catch (IOException _) {
       return false;

@@ -53,15 +53,17 @@ public final class RemoteResponse {
     upstream = relayTarget;
   }
 
-  /**
-   * Marks the client as a {@link PackRelay}, which unlike Git skips keep-alives before the pack.
-   */
+  /** Marks the client as a {@link PackRelay}, which skips keep-alives before the pack. */
   public void markRelayed() {
     isRelayed = true;
   }
 
+  boolean isRelayed() {
+    return isRelayed;
+  }
+
   boolean acceptsKeepAlive() {
-    return isRelayed || section == Section.SIDE_BAND;
+    return isRelayed || writer.isMultiplexed() || section == Section.SIDE_BAND;
   }
 
   PackRelay.@Nullable Upstream findUpstream() {

@@ -20,7 +20,7 @@ record UploadPackV2(GitObjects objects, Namespace namespace, RemoteResponse resp
           "version 2",
           GitRemote.AGENT,
           "ls-refs=unborn",
-          "fetch=shallow wait-for-done filter",
+          "fetch=shallow wait-for-done filter sideband-all",
           GitRemote.OBJECT_FORMAT);
 
   /** Reads nothing, so that a fetch of a known commit needs no store. */
@@ -92,6 +92,9 @@ record UploadPackV2(GitObjects objects, Namespace namespace, RemoteResponse resp
   private void fetchObjects(FetchRequest request) throws IOException {
     if (request.getWants().isEmpty() && !request.hasOption("wait-for-done")) {
       throw PitonException.invalidRequest("a fetch has no want");
+    }
+    if (request.hasOption("sideband-all")) {
+      response.getWriter().multiplexLines();
     }
     try (Fetch fetch = new Fetch(objects, namespace, request, response)) {
       serveFetch(request, fetch);

@@ -1,6 +1,7 @@
 package dev.piton.remote;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -31,6 +32,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.GZIPInputStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
@@ -60,6 +62,10 @@ abstract class RemoteFixture {
   /** A fetch whose plan needs more is relayed to a second remote without a limit. */
   volatile long maxPlanBytes = Long.MAX_VALUE;
 
+  /** Replaces the context of fetches, and thereby {@link #maxPlanBytes}. */
+  volatile @Nullable RequestContext fetchContext;
+
+  volatile String lastResponse = "";
   final AtomicInteger relayCount = new AtomicInteger();
 
   /** The relayed responses with a keep-alive from the selection of commits. */
@@ -186,6 +192,7 @@ abstract class RemoteFixture {
         }
         RemoteResponse response = new RemoteResponse(body, compresses, _ -> {});
         serveFetch(url, protocol, request, response);
+        lastResponse = body.toString(ISO_8859_1);
         type += "result";
       }
     } catch (RuntimeException e) {
@@ -232,7 +239,7 @@ abstract class RemoteFixture {
             MemoryLimitException.checkLimit("size_bytes", sizeBytes, maxPlanBytes);
           }
         };
-    serveInContext(limited, url, protocol, body, response);
+    serveInContext(requireNonNullElse(fetchContext, limited), url, protocol, body, response);
   }
 
   private void serveInContext(

@@ -22,7 +22,13 @@ final class CommitGraph {
   private static final int FIRST_PAGE_SIZE = 128;
   private static final int MIN_BRANCH_STEP_COUNT = 3;
 
+  /** The graph has outgrown a small request. */
+  static final class LargeGraphException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
   private final GitObjects objects;
+  private final boolean isLarge;
   private final ClientState client;
   private final Runnable progressListener;
   private final Map<GitId, CommitNode> nodes = new HashMap<>();
@@ -30,7 +36,8 @@ final class CommitGraph {
   private long heapBytes;
   private int branchStepCount;
 
-  CommitGraph(GitObjects objects, ClientState client, Runnable progressListener) {
+  CommitGraph(GitObjects objects, ClientState client, boolean isLarge, Runnable progressListener) {
+    this.isLarge = isLarge;
     this.progressListener = progressListener;
     this.objects = objects;
     this.client = client;
@@ -151,8 +158,8 @@ final class CommitGraph {
     RequestContext context = RequestContext.getCurrent();
     context.restartDeadline();
     context.checkDeadline();
-    if (heapBytes > ObjectSelection.LARGE_PLAN_BYTES) {
-      context.expectResponseBytes(Long.MAX_VALUE);
+    if (heapBytes > ObjectSelection.LARGE_PLAN_BYTES && !isLarge) {
+      throw new LargeGraphException();
     }
     context.holdMemory(heapBytes);
   }

@@ -1,5 +1,6 @@
 package dev.piton.remote.pack;
 
+import dev.piton.api.RequestContext;
 import dev.piton.model.PitonException;
 import dev.piton.model.git.GitCommitHeader;
 import dev.piton.model.git.GitId;
@@ -42,8 +43,32 @@ public final class CommitSelection {
       List<CommitNode> wants,
       long excludedSequence,
       Runnable progressListener) {
-    CommitSelection selection =
-        new CommitSelection(new CommitGraph(objects, client, progressListener), client, wants);
+    RequestContext context = RequestContext.getCurrent();
+    for (boolean isLarge = !context.isSmall(); ; isLarge = true) {
+      try {
+        return selectInGraph(
+            new CommitGraph(objects, client, isLarge, progressListener),
+            request,
+            client,
+            wants,
+            excludedSequence);
+      } catch (CommitGraph.LargeGraphException _) {
+        // The wait for a large slot may be long, so it holds none of the memory of small requests.
+        context.releaseMemory();
+        context.expectResponseBytes(Long.MAX_VALUE);
+        // A smaller first charge would pass the plans that wait.
+        context.holdMemory(ObjectSelection.LARGE_PLAN_BYTES);
+      }
+    }
+  }
+
+  private static CommitSelection selectInGraph(
+      CommitGraph graph,
+      FetchRequest request,
+      ClientState client,
+      List<CommitNode> wants,
+      long excludedSequence) {
+    CommitSelection selection = new CommitSelection(graph, client, wants);
     int depth = request.getDepth();
     Long since = request.findSinceSeconds();
     if (!request.isDeepening()) {

@@ -31,6 +31,7 @@ public final class FetchRequest {
           "ofs-delta",
           "deepen-relative",
           "wait-for-done",
+          "sideband-all",
           "done");
 
   private final Set<GitId> wants = new LinkedHashSet<>();

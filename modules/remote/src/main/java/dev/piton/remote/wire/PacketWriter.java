@@ -20,6 +20,7 @@ public final class PacketWriter {
   private static final Pattern CONTROL_CHARACTER = Pattern.compile("[\\p{Cc}\\p{Cf}]");
 
   private final OutputStream output;
+  private boolean isMultiplexed;
 
   /** {@code output} should be buffered. */
   public PacketWriter(OutputStream output) {
@@ -32,6 +33,18 @@ public final class PacketWriter {
     return CONTROL_CHARACTER.matcher(start).replaceAll("?");
   }
 
+  /**
+   * Moves the lines to the data band, as {@code sideband-all} asks, so keep-alives may precede
+   * them.
+   */
+  public void multiplexLines() {
+    isMultiplexed = true;
+  }
+
+  public boolean isMultiplexed() {
+    return isMultiplexed;
+  }
+
   /** Appends a newline to {@code line}. */
   public void writeLine(String line) throws IOException {
     writeText(line + "\n");
@@ -39,6 +52,14 @@ public final class PacketWriter {
 
   public void writeText(String text) throws IOException {
     byte[] data = text.getBytes(UTF_8);
+    if (isMultiplexed) {
+      writeBand(DATA_BAND, data, 0, data.length);
+    } else {
+      writePacket(data);
+    }
+  }
+
+  private void writePacket(byte[] data) throws IOException {
     writeLength(HEADER_BYTES + data.length);
     output.write(data);
   }
@@ -53,7 +74,7 @@ public final class PacketWriter {
 
   /** Ends a response whose side band has not begun. Git prints the message, and fails. */
   public void writeError(String message) throws IOException {
-    writeLine("ERR " + formatMessage(message));
+    writePacket(("ERR " + formatMessage(message) + "\n").getBytes(UTF_8));
   }
 
   /** As {@link #writeError}, within the side band. */
@@ -66,9 +87,9 @@ public final class PacketWriter {
     writeBandText(MESSAGE_BAND, message);
   }
 
-  /** Sends an empty data packet, so that no proxy takes the connection for idle. */
+  /** Sends an empty packet, so that no proxy takes the connection for idle. */
   public void sendKeepAlive() throws IOException {
-    writeBand(DATA_BAND, new byte[0], 0, 0);
+    writeBand(isMultiplexed ? MESSAGE_BAND : DATA_BAND, new byte[0], 0, 0);
     output.flush();
   }
 

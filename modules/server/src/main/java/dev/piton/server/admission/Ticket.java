@@ -113,6 +113,9 @@ public final class Ticket implements RequestContext {
   @Override
   public void restartDeadline() {
     deadline = Deadline.after(request.getTimeout());
+    if (requestClass == RequestClass.LARGE) {
+      controller.recordLargeProgress(); // It may plan for long before it sends a byte.
+    }
   }
 
   @Override
@@ -178,7 +181,7 @@ public final class Ticket implements RequestContext {
       }
       isSendingHeartbeat = true;
       try {
-        if (!Objects.requireNonNull(heartbeatSender).getAsBoolean()) {
+        if (request.isAbandoned() || !Objects.requireNonNull(heartbeatSender).getAsBoolean()) {
           break;
         }
       } finally {

@@ -15,8 +15,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Deletes what only restores to expired sequences need. The <em>base</em> is the newest checkpoint
- * that is older than the retention and intact; it stays, with everything after it. Every deleted key has a log
- * index below the base's, and no leader writes such a key again. Packs are never deleted.
+ * that is older than the retention and intact; it stays, with everything after it. Every deleted
+ * key has a log index below the base's, and no leader writes such a key again. Packs are never
+ * deleted.
  *
  * <p>Not thread-safe.
  */

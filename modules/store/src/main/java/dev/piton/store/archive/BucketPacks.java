@@ -111,7 +111,8 @@ public final class BucketPacks implements EvictedPacks {
     });
   }
 
-  private byte[] awaitBlock(CompletableFuture<CompletedRead> block, Deadline deadline) throws IOException {
+  private byte[] awaitBlock(CompletableFuture<CompletedRead> block, Deadline deadline)
+      throws IOException {
     if (!deadline.awaitCompletion(block)) {
       nextAttempt = Deadline.after(READ_TIMEOUT);
       throw new IOException("the bucket did not respond within timeout=" + READ_TIMEOUT);
