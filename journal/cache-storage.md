@@ -121,3 +121,17 @@ changed directory, 20 MB/s at the peak rate, mostly for versions that the next l
 - **That the kernel's read-ahead would do.** It cost nothing in the microbenchmark, whose reads were isolated. A fetch makes a few adjacent reads, which the kernel takes for a scan, up to this machine's 8 MiB.
 - **That an index block's CRC was enough.** A property test copied one segment's index over another's, which then hid the intact entries. The checksum now includes the segment's number.
 - **That the newest copy of an object could always win.** If a draft's extent is newer and is evicted, the tip's extent still has the blob, but no entry finds it. Eviction now points such entries back.
+
+## The thresholds of 0.7.0
+
+- **Extents.** A subtree of up to 512 KiB whose whole walk is contiguous has an entry of its own, and is served by one read. One that lands have scattered widely is written again after a fetch from the device.
+- **Eviction** drops the oldest segment, after copying what was used since its last turn.
+- **Reads** are in batches of 512 KiB. A host loads what its page cache lacks, with the next 2 MiB of the walk. A shared cache does so for one batch in 16, without reading ahead, and reads the others with `O_DIRECT`, in up to 64 buffers of 2 MiB outside the heap.
+
+For misses:
+
+- A stream claims the next 4 MiB of its objects. Other requests wait for those instead of loading them, and so follow the stream. A small request leaves it after 100 ms, and a host's small job never follows a large checkout.
+- If a batch receives nothing for 2 s, and for twice the last one's latency, requests that need only part of it load that part themselves. One with a shorter timeout does so at half of it, and takes the first copy.
+- A stream that is known to exceed 4 MiB has a separate connection and selector thread.
+- At most 6 streams proceed at their clients' pace, since unread data stops the connection for all. Others load 32 MiB at a time.
+- A stream's receive window is 1/64 of the heap, from 4 to 16 MiB.

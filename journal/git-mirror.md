@@ -83,3 +83,27 @@ For the other 3, Git went on into a file that it took for the source of a copy.
 
 Renames in a patch are an option, not the default as in Git, so that programs which parse today's patches keep working. Detection needs the whole
 diff first, so the trees are compared twice. That is still faster than the plain patch of a move, since a file that only moved is never read.
+
+## The checks of 0.7.0
+
+The import compares the tree of each new changeset with its commit's, except at paths that a land has touched. At a difference it stops with
+exit code 3, and names the commit and the paths; land the commit's content there to continue. Each run first compares what the last 512 imported commits
+changed. It compares every file if the replace refs differ from those of the last import, or if a release before 0.3.0 made it.
+
+An import never overwrites a land. Where a commit touches a path that a land has also touched, main must have the
+content and mode of the commit or of its parent. Otherwise the import stops before that commit with exit code 3, and names
+the land. Revert that land, or land the commit's content, and import again. The first commit of a mirror counts as touching every landed path.
+
+| `COMMIT` | Check |
+|---|---|
+| Was imported | The export rejects another `REV`, unless that is a changeset id which the cluster lacks, as in another cluster's trailer. Lands that preceded the import get a commit of their own, whose author is `Piton` |
+| Was exported | The stream builds the commit of `REV` again, where no ref reaches it. If that is not `COMMIT`, Git stops with `Path COMMIT not in branch` or `Invalid ref name`, and updates no ref. A shallow mirror needs a depth of 2 |
+
+The import of a commit with the trailer `Piton-Changeset` reverses the substitution of names, and so does that of any commit after one
+that this cluster exported. A changeset with such a name counts as a land of its files.
+
+A mirror keeps an imported tree's malformed entries, and those of this table, until a land touches them, whereas the remote replaces them at the first
+land. Their ids then differ, so update such a mirror with `git fetch` from Piton.
+
+A stream with submodules begins with a commit that lists their ids, so that Git accepts an id which is also that of a blob or a tree.
+No ref reaches it: `git fsck` calls it dangling, and `git gc` removes it.

@@ -127,3 +127,22 @@ each mechanism. A change that removes one of them needs another argument.
 | No region has a majority of the voters, and a change that gives one a majority is refused | `RegionFaultsTest`, `RegionMigrationTest`, `DeploymentTest` |
 | A leader with a slow network, or one that receives nothing, hands over | `LeaderPlacementTest`, `LeaderPlacementClusterTest` |
 | A central cache leaves a store that is 300 ms behind, or knows no leader | `EndpointSelectorTest` |
+
+## The tests of each guarantee
+
+| Guarantee | Tests |
+|---|---|
+| `durability` | `RandomFaultTest`, `RaftClusterTest`, `LogRecoveryTest`, `spec/check`, `MissedMembershipChangeTest`, `MissedStoreChangeTest`, `FirstStartTest`, `DeployedClusterTest`, `HistoryIdentityTest`, `SegmentedLogTest`, `NodeLifecycleTest`, `DiskFaultTest`, `SnapshotTest`, `CrashTest`, `FailedWritebackTest`, `UnconfirmedWriteTest`, `UploadCollectionTest`, `UploadCollectionModelTest` |
+| `linear-history` | `SequencerModelTest`, `LeaderChangeTest`, `LandingTest`, `DraftTest`, `RecoveryTest`, `LandingCasesTest`, `LandTest`, `WorkspaceKillTest`, `LargeReuseTest`, `CrashTest` |
+| `exact-content` | `FetchTest`, `DiskCacheTest`, `DiskFaultTest`, `ReadingCasesTest`, `LeaderChangeTest`, `CacheFeedTest`, `FailureTest` |
+| `monotonic-main` | `ReplicationTest`, `FollowerReadTest`, `LeaderChangeTest`, `spec/check`, `MainReaderTest` |
+| `explicit-failure` | `FailureTest`, `StoreOutageTest`, `CacheFeedTest`, `AdmissionControllerTest`, `StalledWatchTest`, `RefillTest`, `OverloadTest` |
+| `atomic-stack` | `DraftTest` |
+| `complete-watch` | `WatchPositionsTest`, `BackupTest`, `WatchServiceTest` |
+| Atomic checkout | `CheckoutTest`, `WorkspaceKillTest`, `LargeReuseTest`, `UpdateTest`, `MalformedObjectTest`, `MalformedTreeTest` |
+| Access | `AccessTest`, `TokenVerifierTest`, `ClusterCommandsTest`, `CertificateExpiryTest`, `FrameChannelTest`, `DraftTest`, `DraftIndexTest`, `ReviewTest`, `PolicyTest`, `TokenRevocationTest`, `JoinTest`, `RedactionTest`, `ReplicationTest`, `DeploymentTest` |
+| Backup and restore | `BackupTest`, `DamagedBackupTest`, `DataDirectoryTest`, `RepositoryQueriesTest`, `HistoryIdentityTest` |
+| Maintenance | `RollingRestartTest`, `FailureTest`, `StoreMembershipTest` |
+| Failover | `ReplicationTest`, `ElectionsTest`, `ElectionTimeoutTest`, `DiskFaultTest`, `SlowDiskTest`, `HandoverReasonTest`, `ClockSkewTest`, `PeerClocksTest`, `ApplyBacklogTest` |
+| Loss of a region | `RegionFaultsTest`, `RegionMigrationTest`, `DeploymentTest`, `LeaderPlacementTest`, `LeaderPlacementClusterTest`, `EndpointSelectorTest` |
+| The limits | `MembershipTest`, `ReplacedMachineTest`, `WitnessTest`, `ClusterClockTest`, `OfferedSlotsTest` |

@@ -40,3 +40,15 @@ jobs of 8 users beside 300 lands, the table had 1,117, 1,193 and 1,228 nodes. Th
 
 A thread that reads the device must not wait for the upstream, or an outage would stop the hits too. The cache has no call that only looks, but it reports each upstream wait to its `RequestContext`. Readers run under
 a context that throws there, and the request then moves to a virtual thread.
+
+## The parts of a mount in 0.7.0
+
+| Part | Role |
+|---|---|
+| Views | The FUSE root has a directory for any tree. A mount adds one delta to up to four views that earlier jobs used, so the kernel asks only about the directories that differ. It gets a new base once about 3% do. All views share the inode and the pages of a file |
+| `NodeTable` | Says what each inode stands for. It is a memory file that the helper keeps, 128 bytes for each inode that the kernel caches |
+| `Prefetcher` | A miss also fetches the small files beside it, or the trees below it. It counts as 1 MiB toward each directory above, which is fetched whole once that covers its size. A miss in a queued batch runs that batch at once |
+| `ReadHistory` | A mount fetches the new versions of the paths that earlier jobs on the host have read |
+| `MountStamp` | An unchanged directory has a hash of its tree as its status change time, which is how `status` skips it |
+| `.piton/mount` | A read-only view of the real `.piton`, through which `land` syncs its record |
+| The helper | Holds the FUSE descriptor across restarts of the host, creates the overlays, reads named paths into the kernel's caches on a host with over two cores, and removes their files when inotify reports the last unmount |
