@@ -2,31 +2,51 @@
 
 ## Problem
 
-README and `docs/` had 62,500 words by `wc -w`, against an aim of 35,000 with no fact lost. About a tenth of that count is table bars and other markup.
+README and `docs/` had 62,500 words by `wc -w`, against an aim of 35,000 with no fact lost that a user, an operator or a contributor needs.
+They now have about 41,900. That count includes 3,900 table bars and other markup.
 
-## What each cut gave
+## First pass: remove repetition
 
-| Cut | Words | Where the facts are |
-|---|---|---|
-| Tables of options, commands and JSON fields | About 1,800 | `--help` and `openapi.yaml`. What those lack stayed |
-| The mechanisms behind each guarantee | 1,200 | [Why each guarantee holds](guarantee-mechanisms.md) |
-| SOFAJRaft's workarounds, the runs of the model check, the constraints on clocks | About 1,000 | [The library](raft-library.md), [the gate](recovery-gate.md), [clock offsets](unknown-clock-offsets.md) |
-| Tables of types | 240 | Their Javadoc |
-| Repeated rules, and figures that the journal has | About 700 | One page or entry |
-| Added: the index of failures, and corrections | About 700 more | |
+It reached about 58,600, with the corrections and features that came meanwhile. The expectation was that pages written side by side would repeat each other. That was wrong:
+a search for runs of 8 equal words outside code blocks found 15 pairs of pages, none with more than two sentences in common. The length was the number of things said.
 
-That leaves about 58,000: 14,000 in the README and the guides, 18,000 of reference, 14,000 of internals, and 12,000 on the measuring tools and their figures.
+## Second pass: write for the reader
 
-## Wrong guess
+A page keeps what its reader must decide or do, with every format, procedure and promise. A page on internals keeps the design, its invariants and where the code is.
 
-The expectation was that pages written side by side would repeat each other. A search for runs of 8 equal words outside code blocks found 15 pairs of pages, none with
-more than two sentences in common. The length is the number of rules, limits and formats.
+| Page | Before | After | What it no longer says, and where that is |
+|---|---|---|---|
+| `simulator.md` | 4,101 | 1,817 | Options and report fields: `--help` and the report itself. [Faults](simulator-faults.md), [violations](simulator-checker.md) |
+| `consensus.md` | 3,768 | 1,758 | The rules of [the gate](recovery-gate.md), [handovers](leader-handover.md) and [repairs](damaged-store-recovery.md) |
+| `benchmark.md` | 2,429 | 748 | [Each row of the output](peer-benchmark.md) |
+| `architecture.md` | 2,475 | 1,245 | Threads and the graph of types: the Javadoc. [Routing's ranks and intervals](upstream-selection.md) |
+| `workspaces.md` | 2,970 | 1,888 | [Exchanges and the spare tree](workspace-reuse.md), [reruns](pending-operation.md) |
+| `storage.md` | 3,729 | 2,876 | The thresholds of [sealing](sealing.md) and [staging](staging.md) |
+| `api.md` | 2,458 | 1,619 | The list of endpoints: `openapi.yaml`. [Each memory budget](request-memory.md) |
+| `git.md` | 2,855 | 2,158 | [The checks of import and export](git-mirror.md) |
+| `operations.md` | 2,986 | 2,316 | [The basis of the sizing](packs.md) |
+| `history.md` | 2,107 | 1,531 | [The rules of file identity and dropped drafts](merge-redesign.md) |
+| `security.md` | 2,033 | 1,481 | [Clocks, and how revoked keys spread](access-policy.md) |
+| `installation.md` | 1,044 | 557 | [When callers share a daemon](daemon-isolation.md) |
+| `guarantees.md` | 1,893 | 1,629 | [The tests of each promise](guarantee-mechanisms.md) |
 
-## Options for the rest
+Of the 16,700 words that left the manual, about 8,600 moved to those entries and a few others, mostly under a heading that names 0.7.0. They describe that release, and will not be kept current.
+The rest were special cases that a command's message explains when they occur, and details of mechanisms that only the code now has. Commit `3a080b2b` has the longer pages.
 
-| Option | Verdict |
+## What remains
+
+| Part | Words |
 |---|---|
-| Move the internals and the tools' pages to the journal | It reaches 32,000 and saves no reader a word. Formats and methods must stay current, and an entry describes the code of its time. Rejected |
-| Shorten the sentences | They are already terse enough to need a second reading. Not tried |
-| Put `docs/` into `guides/`, `reference/` and `internals/`, and give the migration its own page | Error messages, comments and six tests name today's paths. The README's tables separate the three instead |
-| Remove behavior | The one large gain. Reruns without a key, the repair of a damaged majority and the spare tree each take hundreds of words |
+| README and the guides | 9,100 |
+| Reference | 15,900 |
+| Internals, of which 4,200 specify stored formats | 8,700 |
+| The measuring tools, and development | 4,300 |
+| Measured figures | 3,800 |
+
+| Option for the rest | Verdict |
+|---|---|
+| Move the formats and the figures out of `docs/` | It reaches 34,000, and saves no reader a word. Both must stay current, and an entry describes the code of its time. Rejected |
+| Turn tables into lists | It removes bars from the count, and nothing that anyone reads. Done only where a table's cells had become cryptic |
+| Shorten the sentences | They were already terse enough to need a second reading. Rejected |
+| Put `docs/` into `guides/`, `reference/` and `internals/` | Error messages, comments and six tests name today's paths. The README separates the three instead |
+| Remove behavior | The one large gain. Reruns without a key, the repair of a damaged majority and escaped names each take hundreds of words |
