@@ -31,7 +31,7 @@ A page keeps what its reader must decide or do, with every format, procedure and
 | `guarantees.md` | 1,893 | 1,629 | [The tests of each promise](guarantee-mechanisms.md) |
 
 Of the 16,700 words that left the manual, about 8,600 moved to those entries and a few others, mostly under a heading that names 0.7.0. They describe that release, and will not be kept current.
-The rest were special cases that a command's message explains when they occur, and details of mechanisms that only the code now has. Commit `3a080b2b` has the longer pages.
+The rest repeated `--help` or `openapi.yaml`, or were rare special cases and details of mechanisms that only the code and its tests now have. Commit `3a080b2b` has the longer pages.
 
 ## What remains
 
