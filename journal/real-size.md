@@ -12,12 +12,11 @@ The question was whether any interface costs more with the repository's size tha
 | Real source files | `--scale 100 --small-assets --commits 10000` | 5.3 GB | 111 s on 32 idle cores | Stopped after 290 s, at commit 9,191, with 2,999,221 files; 2,014 s of the store's CPU time |
 | The real tip | `--scale 100 --commits 20000` | 20 GB | 200 s on 32 idle cores | Stopped after 250 s, at 89% of the files and before the binaries. The store then held 21 GB for 4.4 GB of landed objects, since [uploads ran ahead](low-disk.md#a-wrong-lead) |
 
-The generator was left as it is. **The whole 22 GB tip was never served:** Git, a store and two caches need four copies, and the machines had 30 to 80 GB free.
-The 90 GB of history were not generated.
+The generator was left as it is. The 90 GB of history were not generated. [The whole tip](#the-whole-tip) was served later.
 
 ## The interfaces
 
-`scripts/measure-real-size` on the real source files, at `bdef6894`, twice; the figures are in [performance](../docs/performance.md#3-million-real-source-files).
+`scripts/measure-real-size` on the real source files, at `bdef6894`, twice. A checkout of three directories took 27 and 42 ms, and a Git view 143 and 186.
 The store was still deriving blame and sealing packs. Blame advanced by about 2 of the initial commits of 3,000 files a second, and was 8,300 commits behind at the end. Blame on demand took 22 ms meanwhile.
 
 - A mount is usable in 151 and 162 ms on a host that has just started, where 300 were required.
@@ -26,6 +25,24 @@ The store was still deriving blame and sealing packs. Blame advanced by about 2 
 - The plain Git URL is the one cost that grows, since the client gets every tree. On the wide repository a region cache spent 20 to 26 s of CPU time on each clone with a heap of
   3 GiB, and 65 s with 1 GiB: it loaded and translated each tree twice, to plan and to send. With 8 GiB the first clone took 27 s and the second 3.7 s.
 - The peer is `git upload-pack` over `file://` on the generated packs, without bitmaps, and not `git http-backend`.
+
+## The whole tip
+
+Git, a store and two caches need four copies, and the machine had 60 GB of disk. So Git's copy and the central cache were on tmpfs, and the store and the region cache on the disk. Nothing limited the page cache, so this run shows what grows with
+the size, and not what a disk costs. One run at `185e6306`, on `--scale 100 --commits 300 --seed 3101`: 2,999,988 files, 35.8 GB before compression and 19 GB in Git's packs, a little under the brief's 22.
+Servers had heaps of 6 GiB, and the host 256 MiB and 400 MB of disk. Other work kept the load average at 13 to 55. [Performance](../docs/performance.md#the-real-tip) has the jobs.
+
+| Step | Time | Size |
+|---|---|---|
+| Generating | 76 s | |
+| Importing into one store | 274 s | The store never exceeded its final 21.4 GB, sampled every 20 s |
+| A new central cache and a new region cache load the tip, until the cluster is ready | 32 s | 17.5 GB each by then, and 19 GB in the end |
+| The region cache's search index | 147 s | 1.5 GB. Meanwhile a literal took 4 to 7 s, and a name 2 to 3 s |
+| Resident memory at the end | | Store 6.5 GB, central cache 3.0, region cache 5.8, host 0.4 |
+
+Nothing failed, and no job but the plain Git URL cost more than at a tenth. Its first clone took 13.2 s against Git's 8.0.
+A host with 400 MB fetched and wrote selections of 22,554, 47,515 and 96,051 files in 0.66, 1.35 and 2.54 s. That is 1.3 to 1.6 times `tar x`, on tmpfs, and all three equalled `git archive`.
+The searches were for names that no file contains, so they time the index and not the reading of matches. No merges landed beside the jobs, other than the script's own ten.
 
 ## Mounts over time
 
