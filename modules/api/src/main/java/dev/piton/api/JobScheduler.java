@@ -1,7 +1,10 @@
 package dev.piton.api;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.locks.LockSupport;
@@ -9,7 +12,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Least remaining work first, among the commands that a host runs. A job pauses between its steps
+ * Least remaining work first, among the commands and the mounts of a host. A job pauses between its steps
  * while smaller ones need all cores, and its process then idles for lack of input. The kernel's
  * priorities cannot do this: each job has its own control group, and virtual threads share their
  * carriers. See journal/shortest-job-first.md.
@@ -23,19 +26,14 @@ public final class JobScheduler {
   /** The job of the calling thread. */
   public static final ScopedValue<Job> CURRENT = ScopedValue.newInstance();
 
-  /** Each job keeps two processes busy. */
   public static final JobScheduler SHARED =
-      new JobScheduler(
-          Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2), System::nanoTime);
+      new JobScheduler(Runtime.getRuntime().availableProcessors(), System::nanoTime);
 
   /** Jobs up to this size run first, and in order of arrival, which has the shortest tail. */
   static final long SMALL_JOB_BYTES = 16 << 20;
 
-  /** The remaining work from which {@link #yieldToSmallJobs} does not wait for a job. */
-  static final long LARGE_JOB_BYTES = 32 << 20;
-
   /** The work between two checks, about a millisecond. A job with less never pauses. */
-  static final long STEP_BYTES = 256 << 10;
+  public static final long STEP_BYTES = 256 << 10;
 
   /** Ensures progress, well within the stall timeouts of the job and of the upstream. */
   static final long MAX_PAUSE_NANOS = Duration.ofMillis(250).toNanos();
@@ -56,23 +54,32 @@ public final class JobScheduler {
   static final long START_LEASE_NANOS = Duration.ofMillis(20).toNanos();
   static final long MAX_LEASE_NANOS = Duration.ofMillis(50).toNanos();
 
-  private final int maxRunningCount;
+  static final long MOUNT_LEASE = Long.getLong("x.lease", 20) * 1000000;
+  static final long MOUNT_RATE = Long.getLong("x.rate", 16);
+  private final int coreCount;
   private final LongSupplier clock;
   private final NavigableSet<Job> jobs =
       new TreeSet<>(Comparator.comparingLong(Job::computeRank).thenComparingLong(job -> job.id));
   private long nextId;
   private long lastGrantNanos;
-  private volatile boolean isBusyWithSmallJobs;
 
-  JobScheduler(int maxRunningCount, LongSupplier clock) {
-    this.maxRunningCount = maxRunningCount;
+  public JobScheduler(int coreCount, LongSupplier clock) {
+    this.coreCount = coreCount;
     this.clock = clock;
     lastGrantNanos = clock.getAsLong();
   }
 
   /** Adds a job of unknown size, which is the smallest until it proves otherwise. */
   public Job beginJob() {
-    return addJob(0);
+    return addJob(0, false);
+  }
+
+  /**
+   * Adds the readers of a mount, which never rank as a small job. Nothing reports their end, so the
+   * scheduler drops the job whenever its lease has expired, and it needs no {@link Job#close}.
+   */
+  public Job beginMountJob(long sizeBytes) {
+    return addJob(sizeBytes, true);
   }
 
   public static @Nullable Job findCurrentJob() {
@@ -93,24 +100,8 @@ public final class JobScheduler {
     }
   }
 
-  /**
-   * Pauses work that belongs to no command, such as that of a mount, while small jobs need all
-   * cores. The caller must hold nothing that those may wait for.
-   */
-  public static void yieldToSmallJobs() {
-    SHARED.awaitSmallJobs();
-  }
-
-  void awaitSmallJobs() {
-    if (isBusyWithSmallJobs) {
-      try (Job job = addJob(LARGE_JOB_BYTES)) {
-        job.awaitTurn();
-      }
-    }
-  }
-
-  private synchronized Job addJob(long sizeBytes) {
-    Job job = new Job(nextId++);
+  private synchronized Job addJob(long sizeBytes, boolean isMount) {
+    Job job = new Job(nextId++, isMount);
     job.expectWork(sizeBytes);
     return job;
   }
@@ -126,48 +117,55 @@ public final class JobScheduler {
   /** Resumes the paused jobs that are among the first runnable ones. */
   private synchronized void resumeJobs() {
     long nowNanos = clock.getAsLong();
-    int runningCount = 0;
-    for (Job job : jobs) {
-      Thread thread = job.pausedThread;
-      if (thread != null) {
+    int busyCoreCount = 0;
+    for (Iterator<Job> iterator = jobs.iterator(); iterator.hasNext() && busyCoreCount < coreCount; ) {
+      Job job = iterator.next();
+      if (job.isPaused) {
         job.endPause();
-        if (!thread.equals(Thread.currentThread())) {
-          LockSupport.unpark(thread);
-        }
       }
-      if (!job.isBlocked && job.leaseEndNanos - nowNanos > 0 && ++runningCount == maxRunningCount) {
-        isBusyWithSmallJobs = job.computeRank() < LARGE_JOB_BYTES;
-        return;
+      if (!job.isBlocked && job.leaseEndNanos - nowNanos > 0) {
+        // A command runs beside its process, whereas a mount's reader waits for each reply.
+        busyCoreCount += job.isMount ? 1 : 2;
+      } else if (job.isMount) {
+        iterator.remove();
       }
     }
-    isBusyWithSmallJobs = false;
   }
 
-  /** One command. Its methods other than {@link #isSmall} are for that command's thread. */
+  /** A command or a mount. Thread-safe, but for {@link #beginWork}. */
   public final class Job implements AutoCloseable {
     private final long id;
+    private final boolean isMount;
+    private final List<Thread> pausedThreads = new ArrayList<>();
     private long expectedBytes;
     private long doneBytes;
     private boolean isBlocked;
     private long leaseEndNanos = clock.getAsLong() + START_LEASE_NANOS;
-    private volatile @Nullable Thread pausedThread;
+    private boolean isPaused;
+    private long unleasedBytes;
     private long stepBytes;
     private long extraStepBytes;
     private long pausedNanos;
 
-    private Job(long id) {
+    private Job(long id, boolean isMount) {
       this.id = id;
+      this.isMount = isMount;
     }
 
     public boolean isSmall() {
+      return getRank() < 0;
+    }
+
+    /** A job with a lower rank runs earlier. */
+    public long getRank() {
       synchronized (JobScheduler.this) {
-        return computeRank() < 0;
+        return computeRank();
       }
     }
 
     /** A job that has exceeded its estimate, or has none, probably needs as much again. */
     private long computeRank() {
-      return doneBytes + Math.max(0, expectedBytes) <= SMALL_JOB_BYTES
+      return !isMount && doneBytes + Math.max(0, expectedBytes) <= SMALL_JOB_BYTES
           ? -1
           : Math.abs(expectedBytes);
     }
@@ -178,10 +176,24 @@ public final class JobScheduler {
 
     void beginWork(long sizeBytes) {
       stepBytes += sizeBytes;
-      if (stepBytes >= STEP_BYTES + extraStepBytes) {
-        extraStepBytes = 0;
-        updateWork(doneBytes + stepBytes, expectedBytes - stepBytes);
+      if (stepBytes >= STEP_BYTES + extraStepBytes && !tryBeginWork(0)) {
         awaitTurn();
+      }
+    }
+
+    /** Reports work without pausing. On false, {@link #awaitTurn} must precede that work. */
+    public boolean tryBeginWork(long sizeBytes) {
+      synchronized (JobScheduler.this) {
+        stepBytes += sizeBytes;
+        if (stepBytes < STEP_BYTES + extraStepBytes) {
+          return true;
+        }
+        unleasedBytes += stepBytes;
+        isPaused = true;
+        updateWork(doneBytes + stepBytes, expectedBytes - stepBytes);
+        stepBytes = 0;
+        extraStepBytes = 0;
+        return !isPaused;
       }
     }
 
@@ -196,54 +208,65 @@ public final class JobScheduler {
     }
 
     /** Marks a wait for which the job needs no core, in the host or in its process. */
-    void setBlocked(boolean value) {
+    public void setBlocked(boolean value) {
       synchronized (JobScheduler.this) {
         isBlocked = value;
         if (!value) {
           leaseEndNanos = Math.max(leaseEndNanos, clock.getAsLong() + START_LEASE_NANOS);
+          jobs.add(this);
         }
         resumeJobs();
       }
     }
 
-    private void awaitTurn() {
-      synchronized (JobScheduler.this) {
-        pausedThread = Thread.currentThread();
-        resumeJobs();
-      }
-      if (pausedThread == null) {
-        return;
-      }
+    /** Waits while jobs of lower ranks need all cores, for {@link #MAX_PAUSE_NANOS} at most. */
+    public void awaitTurn() {
+      Thread thread = Thread.currentThread();
       long startNanos = clock.getAsLong();
-      while (pausedThread != null) {
+      synchronized (JobScheduler.this) {
+        isPaused = true;
+        pausedThreads.add(thread);
+        jobs.add(this);
+      }
+      while (!tryResume(thread, startNanos)) {
         // Nothing signals the end of another job's lease.
         LockSupport.parkNanos(this, START_LEASE_NANOS);
-        synchronized (JobScheduler.this) {
-          resumeJobs();
-          if (pausedThread != null
-              && (clock.getAsLong() - startNanos >= MAX_PAUSE_NANOS
-                  || Thread.currentThread().isInterrupted())) {
-            endPause();
-          }
-        }
       }
       long durationNanos = clock.getAsLong() - startNanos;
-      pausedNanos += durationNanos;
-      if (pausedNanos >= STARVATION_NANOS) {
-        extraStepBytes = grantStarvedBytes();
+      synchronized (JobScheduler.this) {
+        pausedNanos += durationNanos;
+        if (pausedNanos >= STARVATION_NANOS) {
+          extraStepBytes += grantStarvedBytes();
+        }
       }
       if (RequestWaits.CURRENT.isBound()) {
         RequestWaits.CURRENT.get().addNanos(RequestWaits.Cause.ADMISSION, durationNanos);
       }
     }
 
+    private boolean tryResume(Thread thread, long startNanos) {
+      synchronized (JobScheduler.this) {
+        resumeJobs();
+        if (pausedThreads.contains(thread)
+            && (clock.getAsLong() - startNanos >= MAX_PAUSE_NANOS || thread.isInterrupted())) {
+          endPause();
+        }
+        return !pausedThreads.contains(thread);
+      }
+    }
+
     private void endPause() {
       long nowNanos = clock.getAsLong();
       long remainingNanos = Math.max(0, leaseEndNanos - nowNanos);
-      long earnedNanos = LEASE_NANOS_PER_BYTE * Math.max(stepBytes, STEP_BYTES);
-      leaseEndNanos = nowNanos + Math.min(MAX_LEASE_NANOS, remainingNanos + earnedNanos);
-      stepBytes = 0;
-      pausedThread = null;
+      long earnedNanos = (isMount ? MOUNT_RATE : LEASE_NANOS_PER_BYTE) * Math.max(unleasedBytes, STEP_BYTES);
+      // The end of a mount's job shows only in the expiry of its lease.
+      long maxNanos = isMount ? MOUNT_LEASE : MAX_LEASE_NANOS;
+      leaseEndNanos = nowNanos + Math.min(maxNanos, remainingNanos + earnedNanos);
+      unleasedBytes = 0;
+      isPaused = false;
+      pausedThreads.remove(Thread.currentThread());
+      pausedThreads.forEach(LockSupport::unpark);
+      pausedThreads.clear();
     }
 
     @Override

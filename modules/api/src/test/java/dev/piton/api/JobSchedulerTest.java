@@ -1,6 +1,5 @@
 package dev.piton.api;
 
-import static dev.piton.api.JobScheduler.LARGE_JOB_BYTES;
 import static dev.piton.api.JobScheduler.MAX_PAUSE_NANOS;
 import static dev.piton.api.JobScheduler.MAX_STARVED_STEP_BYTES;
 import static dev.piton.api.JobScheduler.START_LEASE_NANOS;
@@ -20,6 +19,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(120)
 class JobSchedulerTest {
   private static final long SMALL_BYTES = 6 << 20;
+  private static final long LARGE_JOB_BYTES = 32 << 20;
 
   private final AtomicLong nowNanos = new AtomicLong();
   private final JobScheduler scheduler = new JobScheduler(1, nowNanos::get);
@@ -103,8 +103,8 @@ class JobSchedulerTest {
   }
 
   @Test
-  void runsOneJobForEachPermit() throws InterruptedException {
-    JobScheduler wide = new JobScheduler(2, nowNanos::get);
+  void runsOneCommandForEachTwoCores() throws InterruptedException {
+    JobScheduler wide = new JobScheduler(4, nowNanos::get);
     Job first = wide.beginJob();
     wide.beginJob().beginWork(STEP_BYTES);
 
@@ -193,14 +193,52 @@ class JobSchedulerTest {
   }
 
   @Test
-  void pausesOtherWorkOnlyForSmallJobs() throws InterruptedException {
-    var _ = beginJob(2 * LARGE_JOB_BYTES);
-    scheduler.awaitSmallJobs();
+  void runsOneMountForEachCore() {
+    JobScheduler wide = new JobScheduler(4, nowNanos::get);
+
+    assertThat(Stream.generate(() -> wide.beginMountJob(LARGE_JOB_BYTES).tryBeginWork(STEP_BYTES)).limit(5))
+        .containsExactly(true, true, true, true, false);
+  }
+
+  @Test
+  void ordersMountsAndCommandsByRemainingWork() throws InterruptedException {
+    Job command = beginJob(2 * LARGE_JOB_BYTES);
+    assertThat(scheduler.beginMountJob(3 * LARGE_JOB_BYTES).tryBeginWork(STEP_BYTES)).isFalse();
+    Job mount = scheduler.beginMountJob(LARGE_JOB_BYTES);
+    assertThat(mount.tryBeginWork(STEP_BYTES)).isTrue();
+    Thread step = startPausedStep(command);
+
+    mount.setBlocked(true);
+
+    step.join();
+  }
+
+  @Test
+  void mountWithExpiredLeaseDelaysNoJobUntilItReadsAgain() {
+    Job first = scheduler.beginMountJob(LARGE_JOB_BYTES);
+    Job second = scheduler.beginMountJob(2 * LARGE_JOB_BYTES);
+    assertThat(first.tryBeginWork(LARGE_JOB_BYTES / 2)).isTrue();
+
+    nowNanos.set(START_LEASE_NANOS);
+
+    assertThat(second.tryBeginWork(STEP_BYTES)).isTrue();
+    assertThat(first.tryBeginWork(STEP_BYTES)).isTrue();
+    assertThat(second.tryBeginWork(STEP_BYTES)).isFalse();
+  }
+
+  @Test
+  void resumesEveryThreadOfMountAfterLongestPause() throws InterruptedException {
+    Job mount = scheduler.beginMountJob(STEP_BYTES);
     Job small = beginJob(SMALL_BYTES);
+    Thread batch = startPausedThread(mount::awaitTurn);
+    Thread request = startPausedThread(mount::awaitTurn);
 
-    Thread request = startPausedThread(scheduler::awaitSmallJobs);
+    synchronized (scheduler) {
+      nowNanos.set(MAX_PAUSE_NANOS);
+      small.setBlocked(false);
+    }
 
-    small.close();
+    batch.join();
     request.join();
   }
 }

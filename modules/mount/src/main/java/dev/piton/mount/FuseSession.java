@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Serves one FUSE connection until the kernel ends it. A few platform threads read the device and
  * answer from the cache. A request that would wait for the upstream moves to a virtual thread, so
- * that an outage delays no hit. Thread-safe.
+ * that an outage delays no hit, and so does one whose job must wait for smaller ones. Thread-safe.
  */
 final class FuseSession {
   private static final Logger LOG = LoggerFactory.getLogger(FuseSession.class);
@@ -63,13 +63,15 @@ final class FuseSession {
   private final FuseHandler handler;
   private final Supplier<Source> source;
   private final MountCounters counters;
+  private final MountJobs jobs;
   private final Cache<Long, Boolean> failedNodes =
       Caffeine.newBuilder().expireAfterWrite(FAILURE_RETENTION).executor(Runnable::run).build();
 
   /** The threads that may use the device. The last one closes it. */
   private final AtomicInteger userCount = new AtomicInteger(READER_COUNT);
 
-  FuseSession(int device, NodeTable nodes, Supplier<Source> source, MountCounters counters) {
+  FuseSession(int device, NodeTable nodes, Supplier<Source> source, MountCounters counters, MountJobs jobs) {
+    this.jobs = jobs;
     this.counters = counters;
     this.device = device;
     this.turns = new ReaderTurns(device);
@@ -129,14 +131,12 @@ final class FuseSession {
       MemorySegment memory = arena.allocate(REQUEST_BUFFER_BYTES, Long.BYTES);
       ByteBuffer message = memory.asByteBuffer().order(ByteOrder.nativeOrder());
       FuseReply reply = new FuseReply(arena, USUAL_MAX_READ_BYTES);
-      ReaderPauses pauses = new ReaderPauses(JobScheduler::yieldToSmallJobs, System::nanoTime);
       while (true) {
-        pauses.yieldIfDue();
         turns.awaitTurn(readerIndex);
         int result = Libc.READ.invoke(device, memory.address(), memory.byteSize());
         if (result >= 0) {
           turns.shareBacklog();
-          serveRequest(FuseRequest.decode(message), reply);
+          scheduleRequest(FuseRequest.decode(message), reply);
         } else if (result != -Libc.ENOENT) {
           if (result != -Libc.ENODEV) {
             LOG.error("a read of the FUSE device failed with errno={}", -result);
@@ -146,6 +146,27 @@ final class FuseSession {
       }
     } catch (InterruptedException e) {
       LOG.error("a reader of the FUSE device was interrupted", e);
+    } finally {
+      releaseDevice();
+    }
+  }
+
+  private void scheduleRequest(FuseRequest request, FuseReply reply) {
+    JobScheduler.Job job = jobs.chargeRequest(request);
+    if (job == null) {
+      serveRequest(request, reply);
+    } else {
+      userCount.incrementAndGet();
+      Thread.startVirtualThread(() -> serveDeferred(request, job));
+    }
+  }
+
+  /** The pause is no longer than {@link #CALLER_POLL_INTERVAL}, so a killed caller exits as soon. */
+  private void serveDeferred(FuseRequest request, JobScheduler.Job job) {
+    try (Arena arena = Arena.ofConfined()) {
+      job.awaitTurn();
+      ScopedValue.where(RequestContext.CURRENT, new CacheOnlyContext())
+          .run(() -> serveRequest(request, new FuseReply(arena, request.getMaxReadBytes())));
     } finally {
       releaseDevice();
     }
@@ -184,7 +205,11 @@ final class FuseSession {
     }
   }
 
+  private static final boolean BLOCKS = !Boolean.getBoolean("x.noblock");
+
   private void serveMiss(FuseRequest request) {
+    JobScheduler.Job job = jobs.getJob(request);
+    job.setBlocked(BLOCKS);
     try (Arena arena = Arena.ofConfined()) {
       FuseReply reply = new FuseReply(arena, request.getMaxReadBytes());
       int errno = Libc.EIO;
@@ -193,7 +218,7 @@ final class FuseSession {
           Deadline deadline = Deadline.after(MISS_TIMEOUT);
           errno =
               ScopedValue.where(RequestContext.CURRENT, () -> deadline)
-                  .call(() -> repeatUntilDeadline(request, reply, deadline));
+                  .call(() -> repeatUntilDeadline(request, job, reply, deadline));
         }
       } catch (RuntimeException e) {
         failedNodes.put(request.nodeId(), true);
@@ -202,6 +227,7 @@ final class FuseSession {
         if (errno == Libc.EIO) {
           counters.failureCount().increment();
         }
+        job.setBlocked(false);
         sendReply(request, reply, errno);
       }
     } finally {
@@ -209,12 +235,12 @@ final class FuseSession {
     }
   }
 
-  private int repeatUntilDeadline(FuseRequest request, FuseReply reply, Deadline deadline) {
+  private int repeatUntilDeadline(FuseRequest request, JobScheduler.Job job, FuseReply reply, Deadline deadline) {
     while (true) {
       Source current = source.get();
       try {
         reply.clear();
-        current.prefetcher().fetchAround(nodes, request);
+        current.prefetcher().fetchAround(nodes, request, job);
         return handler.handleRequest(request, current, reply);
       } catch (RuntimeException e) {
         if (deadline.getRemainingNanos() < RETRY_DELAY.toNanos()

@@ -1,5 +1,6 @@
 package dev.piton.mount;
 
+import static dev.piton.mount.SocketDescriptors.SOL_SOCKET;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
@@ -42,7 +43,6 @@ final class HelperConnection implements AutoCloseable {
   private static final int O_CLOEXEC = 02000000;
   private static final short AF_UNIX = 1;
   private static final int SOCK_SEQPACKET = 5;
-  private static final int SOL_SOCKET = 1;
   private static final int SO_RCVTIMEO = 20;
   private static final int SO_SNDTIMEO = 21;
   private static final int SCM_RIGHTS = 1;

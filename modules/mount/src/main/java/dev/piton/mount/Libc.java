@@ -21,6 +21,7 @@ enum Libc {
   CLOSE,
   CONNECT,
   DUP,
+  GETSOCKOPT,
   OPEN,
   POLL,
   READ,

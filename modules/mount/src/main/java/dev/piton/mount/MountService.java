@@ -50,6 +50,8 @@ public final class MountService {
   private final MountCounters counters =
       new MountCounters(new LongAdder(), new LongAdder(), new LongAdder());
 
+  private final MountJobs jobs = new MountJobs(JobScheduler.SHARED, Callers::readNamespace, System::nanoTime);
+
   /** Native calls block their thread, which therefore must not carry virtual ones. */
   private final ExecutorService executor =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("mount").daemon().factory());
@@ -94,6 +96,7 @@ public final class MountService {
     List<View> layers = planner.planLayers(changeset, maxDistance);
     getSource().prefetcher().startDifferenceFetch(changeset, maxDistance);
     HelperConnection.Reply reply = callHelper(HelperConnection.MOUNT, job, layers, workspaceState);
+    JobScheduler.Job readers = jobs.beginJob(SocketDescriptors.findPeerProcess(job), expectedValues.values());
     FuseSession current = session;
     if (current != null && !expectedValues.isEmpty()) {
       getSource()
@@ -101,6 +104,7 @@ public final class MountService {
           .startPathFetch(
               expectedValues,
               List.of(current, layers.getLast()),
+ readers,
               READS_AHEAD ? paths -> readAhead(layers, paths) : _ -> {});
     }
     return !reply.isResumed();
@@ -140,7 +144,7 @@ public final class MountService {
 
   private HelperConnection.Reply callHelper(
       int type, SocketChannel job, List<View> layers, byte[] state) {
-    // The helper waits for the readers of the device, which would yield to a small job.
+    // No other job pauses while this one waits for the helper.
     JobScheduler.expectWork(Integer.MAX_VALUE);
     Callable<HelperConnection.Reply> call =
         () -> {
@@ -224,7 +228,7 @@ public final class MountService {
     } finally {
       var _ = Libc.CLOSE.invoke(descriptors.get(1));
     }
-    FuseSession newSession = new FuseSession(device, nodes, this::getSource, counters);
+    FuseSession newSession = new FuseSession(device, nodes, this::getSource, counters, jobs);
     newSession.startReaders();
     session = newSession;
     executor.execute(() -> sendHeartbeats(connection, newSession));

@@ -3,7 +3,7 @@ package dev.piton.mount;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.piton.api.Deadline;
-import dev.piton.api.JobScheduler;
+import dev.piton.api.JobScheduler.Job;
 import dev.piton.api.ObjectSource;
 import dev.piton.api.Want;
 import dev.piton.model.BlobId;
@@ -19,6 +19,8 @@ import dev.piton.model.TreeId;
 import dev.piton.model.TreeValue;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -26,7 +28,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -59,7 +60,7 @@ final class Prefetcher {
 
   private static final long MAX_SIBLING_BYTES = 64 << 10;
   private static final int CHUNK_READAHEAD_COUNT = 8;
-  private static final int THREAD_COUNT =
+  static final int THREAD_COUNT =
       Math.clamp(Runtime.getRuntime().availableProcessors(), 1, 4);
   private static final int MAX_QUEUED_COUNT = 512;
   private static final int MAX_TRACKED_COUNT = 16_384;
@@ -82,6 +83,11 @@ final class Prefetcher {
   /** The batch that will bring each path. */
   private final Map<PathHash, FutureTask<Boolean>> pendingFetches = new ConcurrentHashMap<>();
 
+  /** In order of arrival, with one task of the executor for each. Guarded by itself. */
+  private final List<QueuedBatch> queuedBatches = new ArrayList<>();
+
+  private record QueuedBatch(Job job, Runnable task) {}
+
   Prefetcher(ObjectSource objects) {
     this.objects = objects;
   }
@@ -93,7 +99,7 @@ final class Prefetcher {
             THREAD_COUNT,
             10,
             TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(MAX_QUEUED_COUNT),
+            new LinkedBlockingQueue<>(),
             MountThreads.createFactory("mount-prefetch"));
     executor.allowCoreThreadTimeOut(true);
     return executor;
@@ -119,37 +125,54 @@ final class Prefetcher {
   Thread startPathFetch(
       Map<RepositoryPath, TreeValue> values,
       Object scope,
+      Job job,
       Consumer<List<RepositoryPath>> listener) {
     List<FetchBatch.Item> items = new ArrayList<>();
     values.forEach((path, value) -> items.add(new FetchBatch.Item(path, PathHash.of(path), value)));
-    return startBatches(items, (path, _) -> tryClaim(List.of(scope, path)), listener);
+    return startBatches(items, (path, _) -> tryClaim(List.of(scope, path)), job, listener);
   }
 
   private Thread startBatches(
       List<FetchBatch.Item> items,
       BiPredicate<PathHash, TreeId> claim,
+      Job job,
       Consumer<List<RepositoryPath>> listener) {
     return startTask(
-        () -> FetchBatch.splitItems(objects, items, claim, batch -> queueBatch(batch, listener)));
+        () -> FetchBatch.splitItems(objects, items, claim, batch -> queueBatch(batch, job, listener)));
   }
 
-  private void queueBatch(FetchBatch batch, Consumer<List<RepositoryPath>> listener) {
+  private void queueBatch(FetchBatch batch, Job job, Consumer<List<RepositoryPath>> listener) {
     FutureTask<Boolean> fetch = new FutureTask<>(() -> fetchWants(batch.wants));
-    batch.pathHashes.forEach(path -> pendingFetches.put(path, fetch));
-    Runnable removal = () -> batch.pathHashes.forEach(path -> pendingFetches.remove(path, fetch));
-    try {
-      executor.execute(() -> {
-        JobScheduler.yieldToSmallJobs();
-        fetch.run();
-        boolean isLoaded = awaitFetch(fetch);
-        removal.run();
-        if (isLoaded) {
-          listener.accept(batch.paths);
-        }
-      });
-    } catch (RejectedExecutionException _) {
-      // The queue is full, so each read loads its own object.
-      removal.run();
+    Runnable task =
+        () -> {
+          if (!fetch.isDone()) {
+            job.awaitTurn();
+          }
+          fetch.run();
+          boolean isLoaded = awaitFetch(fetch);
+          batch.pathHashes.forEach(path -> pendingFetches.remove(path, fetch));
+          if (isLoaded) {
+            listener.accept(batch.paths);
+          }
+        };
+    synchronized (queuedBatches) {
+      if (queuedBatches.size() == MAX_QUEUED_COUNT) {
+        // Each read then loads its own object.
+        return;
+      }
+      batch.pathHashes.forEach(path -> pendingFetches.put(path, fetch));
+      queuedBatches.add(new QueuedBatch(job, task));
+    }
+    executor.execute(() -> takeBatch().task().run());
+  }
+
+  /** Removes the oldest batch of the job with the lowest rank. */
+  private QueuedBatch takeBatch() {
+    synchronized (queuedBatches) {
+      QueuedBatch batch =
+          Collections.min(queuedBatches, Comparator.comparingLong(next -> next.job().getRank()));
+      queuedBatches.remove(batch);
+      return batch;
     }
   }
 
@@ -199,7 +222,7 @@ final class Prefetcher {
   }
 
   /** Precedes a request that missed the cache. It waits only for what fits one round trip. */
-  void fetchAround(NodeTable nodes, FuseRequest request) {
+  void fetchAround(NodeTable nodes, FuseRequest request, Job job) {
     Node node = nodes.findNode(request.nodeId());
     if (node == null || joinPendingFetch(nodes, node)) {
       return;
@@ -226,6 +249,7 @@ final class Prefetcher {
       startBatches(
           List.of(new FetchBatch.Item(RepositoryPath.ROOT, covered.path(), value)),
           (_, tree) -> tree.equals(value.id()) || tryClaim(tree),
+          job,
           _ -> {});
     }
     if (request.opcode() == FuseRequest.READ && node.secondContent() != null) {

@@ -1,6 +1,10 @@
 package dev.piton.mount;
 
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.lang.reflect.Field;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.SocketChannel;
@@ -11,6 +15,9 @@ import java.nio.channels.SocketChannel;
  * cache.
  */
 final class SocketDescriptors {
+  static final int SOL_SOCKET = 1;
+  private static final int SO_PEERCRED = 17;
+
   private SocketDescriptors() {}
 
   /** Returns a new descriptor of {@code channel}'s socket, which the caller closes. */
@@ -22,6 +29,19 @@ final class SocketDescriptors {
       throw new ClosedChannelException();
     }
     return descriptor;
+  }
+
+  /** Returns the id of the process at the other end of {@code channel}, or 0 if it is unknown. */
+  static int findPeerProcess(SocketChannel channel) {
+    try (Arena arena = Arena.ofConfined()) {
+      // The process id is the first field of a ucred.
+      MemorySegment processId = arena.allocate(JAVA_INT);
+      MemorySegment length = arena.allocateFrom(JAVA_INT, Integer.BYTES);
+      var _ = Libc.GETSOCKOPT.invoke(readDescriptor(channel), SOL_SOCKET, SO_PEERCRED, processId.address(), length.address());
+      return processId.get(JAVA_INT, 0);
+    } catch (IOException _) {
+      return 0;
+    }
   }
 
   private static int readDescriptor(SocketChannel channel) throws IOException {

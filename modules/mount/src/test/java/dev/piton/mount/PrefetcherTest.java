@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.api.FileEdit;
+import dev.piton.api.JobScheduler;
+import dev.piton.api.JobScheduler.Job;
 import dev.piton.api.ObjectSource;
 import dev.piton.api.Want;
 import dev.piton.model.Digest;
@@ -24,6 +26,7 @@ import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,6 +34,26 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class PrefetcherTest {
   private static final long BATCH_BYTES = 8 << 20;
+
+  /** It has enough cores to pause no job. */
+  private final JobScheduler scheduler = new JobScheduler(Integer.MAX_VALUE, () -> 0);
+
+  private final Job job = scheduler.beginMountJob(100 * BATCH_BYTES);
+
+  private static Want createWalk(String path) {
+    return new Want.Walk(createTreeId(path), PathSelection.ALL, Want.Depth.CONTENT);
+  }
+
+  /** Returns directories that each fill one batch. */
+  private static Map<RepositoryPath, TreeValue> createValues(String prefix, int count) {
+    Map<RepositoryPath, TreeValue> values = new LinkedHashMap<>();
+    for (int index = 0; index < count; index++) {
+      values.put(
+          RepositoryPath.of(prefix + index),
+          new TreeValue.Directory(createTreeId(prefix + index), 0, BATCH_BYTES));
+    }
+    return values;
+  }
 
   private static TreeId createTreeId(String name) {
     return new TreeId(Digest.compute(name.getBytes(UTF_8)));
@@ -85,7 +108,7 @@ class PrefetcherTest {
     List<Want> loads = new ArrayList<>();
     long nodeId = addDirectory(nodes, "d", Node.ROOT_ID);
     new Prefetcher(recordLoads(new InMemoryRepository(), loads))
-        .fetchAround(nodes, new FuseRequest(opcode, 1, nodeId, 1, ByteBuffer.allocate(40)));
+        .fetchAround(nodes, new FuseRequest(opcode, 1, nodeId, 1, ByteBuffer.allocate(40)), job);
 
     assertThat(loads)
         .containsExactly(new Want.Walk(createTreeId("d"), PathSelection.ALL, Want.Depth.TREES));
@@ -106,14 +129,33 @@ class PrefetcherTest {
   }
 
   @Test
-  void missRunsTheQueuedBatchThatHasIt() throws IOException, InterruptedException {
-    Want queuedWalk = new Want.Walk(createTreeId("d5"), PathSelection.ALL, Want.Depth.CONTENT);
-    Map<RepositoryPath, TreeValue> values = new LinkedHashMap<>();
-    for (int index = 0; index < 6; index++) {
-      values.put(
-          RepositoryPath.of("d" + index),
-          new TreeValue.Directory(createTreeId("d" + index), 0, BATCH_BYTES));
+  void batchOfSmallerJobOvertakesQueuedBatches() throws InterruptedException {
+    BlockingQueue<List<Want>> startedFetches = new LinkedBlockingQueue<>();
+    Semaphore responses = new Semaphore(0);
+    Prefetcher prefetcher =
+        new Prefetcher((wants, _) -> {
+          startedFetches.add(wants);
+          responses.acquireUninterruptibly();
+        });
+    try {
+      prefetcher.startPathFetch(createValues("large", 8), "scope", job, _ -> {}).join();
+      for (int index = 0; index < Prefetcher.THREAD_COUNT; index++) {
+        var _ = startedFetches.take();
+      }
+      Job smaller = scheduler.beginMountJob(BATCH_BYTES);
+      prefetcher.startPathFetch(createValues("small", 1), "scope", smaller, _ -> {}).join();
+
+      responses.release();
+
+      assertThat(startedFetches.take()).containsExactly(createWalk("small0"));
+    } finally {
+      responses.release(8);
     }
+  }
+
+  @Test
+  void missRunsTheQueuedBatchThatHasIt() throws IOException, InterruptedException {
+    Want queuedWalk = createWalk("d5");
     NodeTable nodes = new NodeTable(Arena.ofAuto().allocate(1 << 20, Long.BYTES));
     long nodeId = addDirectory(nodes, "d5/child", addDirectory(nodes, "d5", Node.ROOT_ID));
     CompletableFuture<Void> end = new CompletableFuture<>();
@@ -127,9 +169,9 @@ class PrefetcherTest {
           finishedFetches.add(wants);
         });
     try {
-      prefetcher.startPathFetch(values, "scope", _ -> {}).join();
+      prefetcher.startPathFetch(createValues("d", 6), "scope", job, _ -> {}).join();
       prefetcher.fetchAround(
-          nodes, new FuseRequest(FuseRequest.LOOKUP, 1, nodeId, 1, ByteBuffer.allocate(1)));
+          nodes, new FuseRequest(FuseRequest.LOOKUP, 1, nodeId, 1, ByteBuffer.allocate(1)), job);
 
       assertThat(finishedFetches.take()).containsExactly(queuedWalk);
     } finally {
