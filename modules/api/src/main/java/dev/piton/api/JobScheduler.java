@@ -12,10 +12,10 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Least remaining work first, among the commands and the mounts of a host. A job pauses between its steps
- * while smaller ones need all cores, and its process then idles for lack of input. The kernel's
- * priorities cannot do this: each job has its own control group, and virtual threads share their
- * carriers. See journal/shortest-job-first.md.
+ * Least remaining work first, among the commands and the mounts of a host. A job pauses between its
+ * steps while smaller ones need all cores, and its process then idles for lack of input. The
+ * kernel's priorities cannot do this: each job has its own control group, and virtual threads share
+ * their carriers. See journal/shortest-job-first.md.
  *
  * <p>Work is measured in bytes, with {@link #FILE_WEIGHT_BYTES} for each file. Thread-safe.
  */
@@ -54,8 +54,6 @@ public final class JobScheduler {
   static final long START_LEASE_NANOS = Duration.ofMillis(20).toNanos();
   static final long MAX_LEASE_NANOS = Duration.ofMillis(50).toNanos();
 
-  static final long MOUNT_LEASE = Long.getLong("x.lease", 20) * 1000000;
-  static final long MOUNT_RATE = Long.getLong("x.rate", 16);
   private final int coreCount;
   private final LongSupplier clock;
   private final NavigableSet<Job> jobs =
@@ -118,7 +116,8 @@ public final class JobScheduler {
   private synchronized void resumeJobs() {
     long nowNanos = clock.getAsLong();
     int busyCoreCount = 0;
-    for (Iterator<Job> iterator = jobs.iterator(); iterator.hasNext() && busyCoreCount < coreCount; ) {
+    for (Iterator<Job> iterator = jobs.iterator();
+        iterator.hasNext() && busyCoreCount < coreCount; ) {
       Job job = iterator.next();
       if (job.isPaused) {
         job.endPause();
@@ -132,7 +131,7 @@ public final class JobScheduler {
     }
   }
 
-  /** A command or a mount. Thread-safe, but for {@link #beginWork}. */
+  /** A command or a mount. Thread-safe, except for {@link #beginWork}. */
   public final class Job implements AutoCloseable {
     private final long id;
     private final boolean isMount;
@@ -142,7 +141,10 @@ public final class JobScheduler {
     private boolean isBlocked;
     private long leaseEndNanos = clock.getAsLong() + START_LEASE_NANOS;
     private boolean isPaused;
+
+    /** The work for which the end of the current pause extends the lease. */
     private long unleasedBytes;
+
     private long stepBytes;
     private long extraStepBytes;
     private long pausedNanos;
@@ -236,7 +238,7 @@ public final class JobScheduler {
       synchronized (JobScheduler.this) {
         pausedNanos += durationNanos;
         if (pausedNanos >= STARVATION_NANOS) {
-          extraStepBytes += grantStarvedBytes();
+          extraStepBytes = Math.max(extraStepBytes, grantStarvedBytes());
         }
       }
       if (RequestWaits.CURRENT.isBound()) {
@@ -258,9 +260,9 @@ public final class JobScheduler {
     private void endPause() {
       long nowNanos = clock.getAsLong();
       long remainingNanos = Math.max(0, leaseEndNanos - nowNanos);
-      long earnedNanos = (isMount ? MOUNT_RATE : LEASE_NANOS_PER_BYTE) * Math.max(unleasedBytes, STEP_BYTES);
+      long earnedNanos = LEASE_NANOS_PER_BYTE * Math.max(unleasedBytes, STEP_BYTES);
       // The end of a mount's job shows only in the expiry of its lease.
-      long maxNanos = isMount ? MOUNT_LEASE : MAX_LEASE_NANOS;
+      long maxNanos = isMount ? START_LEASE_NANOS : MAX_LEASE_NANOS;
       leaseEndNanos = nowNanos + Math.min(maxNanos, remainingNanos + earnedNanos);
       unleasedBytes = 0;
       isPaused = false;

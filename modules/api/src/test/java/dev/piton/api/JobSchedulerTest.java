@@ -196,7 +196,9 @@ class JobSchedulerTest {
   void runsOneMountForEachCore() {
     JobScheduler wide = new JobScheduler(4, nowNanos::get);
 
-    assertThat(Stream.generate(() -> wide.beginMountJob(LARGE_JOB_BYTES).tryBeginWork(STEP_BYTES)).limit(5))
+    assertThat(
+            Stream.generate(() -> wide.beginMountJob(LARGE_JOB_BYTES).tryBeginWork(STEP_BYTES))
+                .limit(5))
         .containsExactly(true, true, true, true, false);
   }
 

@@ -70,7 +70,12 @@ final class FuseSession {
   /** The threads that may use the device. The last one closes it. */
   private final AtomicInteger userCount = new AtomicInteger(READER_COUNT);
 
-  FuseSession(int device, NodeTable nodes, Supplier<Source> source, MountCounters counters, MountJobs jobs) {
+  FuseSession(
+      int device,
+      NodeTable nodes,
+      Supplier<Source> source,
+      MountCounters counters,
+      MountJobs jobs) {
     this.jobs = jobs;
     this.counters = counters;
     this.device = device;
@@ -161,7 +166,7 @@ final class FuseSession {
     }
   }
 
-  /** The pause is no longer than {@link #CALLER_POLL_INTERVAL}, so a killed caller exits as soon. */
+  /** The pause has a timeout, which also bounds the delay of a killed caller's exit. */
   private void serveDeferred(FuseRequest request, JobScheduler.Job job) {
     try (Arena arena = Arena.ofConfined()) {
       job.awaitTurn();
@@ -205,11 +210,9 @@ final class FuseSession {
     }
   }
 
-  private static final boolean BLOCKS = !Boolean.getBoolean("x.noblock");
-
   private void serveMiss(FuseRequest request) {
     JobScheduler.Job job = jobs.getJob(request);
-    job.setBlocked(BLOCKS);
+    job.setBlocked(true);
     try (Arena arena = Arena.ofConfined()) {
       FuseReply reply = new FuseReply(arena, request.getMaxReadBytes());
       int errno = Libc.EIO;
@@ -235,7 +238,8 @@ final class FuseSession {
     }
   }
 
-  private int repeatUntilDeadline(FuseRequest request, JobScheduler.Job job, FuseReply reply, Deadline deadline) {
+  private int repeatUntilDeadline(
+      FuseRequest request, JobScheduler.Job job, FuseReply reply, Deadline deadline) {
     while (true) {
       Source current = source.get();
       try {

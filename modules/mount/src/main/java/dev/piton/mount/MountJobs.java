@@ -20,10 +20,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class MountJobs {
   /** The estimate without named paths: 4,096 requests, or a tenth of about 10,000 files. */
-  static final long DEFAULT_JOB_BYTES = Long.getLong("x.default", 64) << 20;
+  static final long DEFAULT_JOB_BYTES = 64 << 20;
 
   /** After this, a mount's next reads are a new job, so its earlier work no longer ranks it. */
   static final Duration IDLE_TIMEOUT = Duration.ofSeconds(5);
+
+  /** A job that reads all of its named paths costs as much as their checkout; most read less. */
+  private static final int CHECKOUT_TO_MOUNT_WORK_RATIO = 2;
 
   private static final int MAX_TRACKED_COUNT = 16_384;
 
@@ -52,8 +55,9 @@ final class MountJobs {
   Job beginJob(int processId, Collection<TreeValue> expectedValues) {
     long sizeBytes =
         expectedValues.stream()
-            .mapToLong(value -> value.sizeBytes() + FILE_WEIGHT_BYTES * value.fileCount())
-            .sum() * Long.getLong("x.named", 100) / 100;
+                .mapToLong(value -> value.sizeBytes() + FILE_WEIGHT_BYTES * value.fileCount())
+                .sum()
+            / CHECKOUT_TO_MOUNT_WORK_RATIO;
     Job job = scheduler.beginMountJob(expectedValues.isEmpty() ? DEFAULT_JOB_BYTES : sizeBytes);
     jobsByNamespace.put(namespaceReader.apply(processId), job);
     return job;

@@ -50,7 +50,8 @@ public final class MountService {
   private final MountCounters counters =
       new MountCounters(new LongAdder(), new LongAdder(), new LongAdder());
 
-  private final MountJobs jobs = new MountJobs(JobScheduler.SHARED, Callers::readNamespace, System::nanoTime);
+  private final MountJobs jobs =
+      new MountJobs(JobScheduler.SHARED, Callers::readNamespace, System::nanoTime);
 
   /** Native calls block their thread, which therefore must not carry virtual ones. */
   private final ExecutorService executor =
@@ -96,7 +97,8 @@ public final class MountService {
     List<View> layers = planner.planLayers(changeset, maxDistance);
     getSource().prefetcher().startDifferenceFetch(changeset, maxDistance);
     HelperConnection.Reply reply = callHelper(HelperConnection.MOUNT, job, layers, workspaceState);
-    JobScheduler.Job readers = jobs.beginJob(SocketDescriptors.findPeerProcess(job), expectedValues.values());
+    JobScheduler.Job readers =
+        jobs.beginJob(SocketDescriptors.findPeerProcess(job), expectedValues.values());
     FuseSession current = session;
     if (current != null && !expectedValues.isEmpty()) {
       getSource()
@@ -104,7 +106,7 @@ public final class MountService {
           .startPathFetch(
               expectedValues,
               List.of(current, layers.getLast()),
- readers,
+              readers,
               READS_AHEAD ? paths -> readAhead(layers, paths) : _ -> {});
     }
     return !reply.isResumed();

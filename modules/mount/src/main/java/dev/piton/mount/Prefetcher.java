@@ -60,8 +60,7 @@ final class Prefetcher {
 
   private static final long MAX_SIBLING_BYTES = 64 << 10;
   private static final int CHUNK_READAHEAD_COUNT = 8;
-  static final int THREAD_COUNT =
-      Math.clamp(Runtime.getRuntime().availableProcessors(), 1, 4);
+  static final int THREAD_COUNT = Math.clamp(Runtime.getRuntime().availableProcessors(), 1, 4);
   private static final int MAX_QUEUED_COUNT = 512;
   private static final int MAX_TRACKED_COUNT = 16_384;
   private static final Duration RETENTION = Duration.ofMinutes(5);
@@ -137,8 +136,8 @@ final class Prefetcher {
       BiPredicate<PathHash, TreeId> claim,
       Job job,
       Consumer<List<RepositoryPath>> listener) {
-    return startTask(
-        () -> FetchBatch.splitItems(objects, items, claim, batch -> queueBatch(batch, job, listener)));
+    return startTask(() ->
+        FetchBatch.splitItems(objects, items, claim, batch -> queueBatch(batch, job, listener)));
   }
 
   private void queueBatch(FetchBatch batch, Job job, Consumer<List<RepositoryPath>> listener) {

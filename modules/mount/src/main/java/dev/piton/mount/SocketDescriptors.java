@@ -37,7 +37,13 @@ final class SocketDescriptors {
       // The process id is the first field of a ucred.
       MemorySegment processId = arena.allocate(JAVA_INT);
       MemorySegment length = arena.allocateFrom(JAVA_INT, Integer.BYTES);
-      var _ = Libc.GETSOCKOPT.invoke(readDescriptor(channel), SOL_SOCKET, SO_PEERCRED, processId.address(), length.address());
+      var _ =
+          Libc.GETSOCKOPT.invoke(
+              readDescriptor(channel),
+              SOL_SOCKET,
+              SO_PEERCRED,
+              processId.address(),
+              length.address());
       return processId.get(JAVA_INT, 0);
     } catch (IOException _) {
       return 0;

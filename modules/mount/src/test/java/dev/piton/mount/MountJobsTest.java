@@ -92,7 +92,8 @@ class MountJobsTest {
   @EnabledOnOs(OS.LINUX)
   void readsNamespaceOfPeerProcess(@TempDir Path directory) throws IOException {
     UnixDomainSocketAddress address = UnixDomainSocketAddress.of(directory.resolve("s"));
-    try (ServerSocketChannel _ = ServerSocketChannel.open(StandardProtocolFamily.UNIX).bind(address);
+    try (ServerSocketChannel _ =
+            ServerSocketChannel.open(StandardProtocolFamily.UNIX).bind(address);
         SocketChannel channel = SocketChannel.open(address)) {
       int processId = SocketDescriptors.findPeerProcess(channel);
 
