@@ -58,6 +58,7 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 - [Fetching ahead for mounts](mount-prefetch.md)
 - [Mounts on one core, while 50 changesets land a second](mounts-under-churn.md)
 - [What a mounted job costs a one-core host](mount-cpu.md)
+- [Mounted jobs in order of least remaining work](mount-order.md)
 - [Mounts, workspaces and search on new seeds, with runs side by side](side-by-side-benchmarks.md)
 - [The privileged helper](mount-helper.md)
 - [A mount as a workspace](mount-workspace.md)

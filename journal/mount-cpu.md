@@ -90,4 +90,4 @@ The rest was ten misses in turn, in interpreted code. On four cores, five files 
 The mounts take over four times the floor. The five checkouts are a third of the share, mostly in creating and deleting files, and no change to mounts reaches them. Of a mount's cost, about 40% is the job's own time, nearly all in the kernel; 20% is the reader,
 and the rest is fetching what the job may read: one miss costs as much as 15 objects in a batch, so fetching less does not pay at a tenth. Unhashed blobs and shared directories would each save a tenth more. FUSE over io_uring is disabled on this machine, and was not tried.
 
-Mounts also share the core equally, so in a backlog all end together. Serving the oldest first would shorten the mean without saving CPU time. That is not built.
+Mounts also shared the core equally, so in a backlog all ended together. They now [run in order](mount-order.md), which replaced the readers' pauses above.

@@ -80,5 +80,5 @@ Letting large work also pause for requests that wait in admission gained nothing
 - **Stampedes.** The slowest small jobs now wait for other small jobs, at 25 to 35 ms each on ext4. The job's process takes over half of that, 96% of it in the kernel.
 - **The host's CPU** did not fall, apart from collections. In a large checkout zstd has about 22% of it, SHA-256 12 to 15%, the workspace's index 7%, the socket 6%, and no Java method over 1.1%. A checkout hashes each delivered byte once, on arrival or after a disk read.
 - **Ext4 without a journal** scans for recently deleted inodes, which was 27% of the jobs' processes beside the deletion of large jobs.
-- **Mounts share the core among themselves,** so in a backlog all end together: a mean of 17 s, against 1.7 s for the checkouts beside them.
+- **Mounts shared the core among themselves,** so in a backlog all ended together: a mean of 17 s, against 1.7 s for the checkouts beside them. They now [run in the same order](mount-order.md).
 - A job's own reading, its deletion, and the removal of a displaced tree are not paced. A small job whose first path is its largest may be ranked as a larger one until its next path; that may explain the third row's p99, and was not checked.
