@@ -88,10 +88,49 @@ The rehearsals found that a land of 5,000 files made small fetches wait for over
 
 **Wrong guesses.** That bytes would limit the hosts: they received 2.3 MB/s. That the region caches' disks would: they never waited for them.
 
+## After ordering a host's jobs
+
+Two runs of 265 s on 60 hosts, each on a new trace seed, with no slow servers. They answer the fourth question, and do not replace the run at full size. The limits are those above.
+
+| | First: `767bea36` | Second: `2ceee407` |
+|---|---|---|
+| Besides [the order](shortest-job-first.md) | | A larger young generation, and on half of the hosts [mounts in that order](mount-order.md) |
+| Cores of a region cache, for 10 hosts; of a central cache | 2; 2 | 4; 3 |
+| Small checkout alone, p50; p99, ms | 106; 230 | 107; 244 |
+| Beside large jobs | 127; 1,367 | 116; 477 |
+| The same in the host cache, p99: all; without the 10 s around one land of 5,000 files | 1,348; 574 | 457; 346 |
+| Large job, p50; p99, s | 2.8; 54 | 1.5; 32 |
+| A stampede of 10,000 files, p50; p99, s | 1.4; 4.8 | 1.1; 3.1 |
+| Hosts busy at the median; region caches, % | 71; 60 | 56; 28 |
+| Failed jobs outside the region that was cut off | None | None |
+| The check | Not possible: one history was left on its machine by mistake | **Passed**, with all 95,449 jobs |
+
+The machines, the caches' cores and the code all changed between them, so the difference is not the code's alone. The `tar x` peer was not run. The second run, beside large jobs, in the host cache:
+
+| ms | Limit | Half done | 90% | 99% | Last | Up to 90%: admission; main; upstream; the job; the core | The slowest 1% |
+|---|---|---|---|---|---|---|---|
+| Small checkout | 86 | 106 | 159 | 457 | 1,405 | 3; 44; 9; 10; 39 | 80; 23; **339**; 66; 173 |
+| One file | 86 | 101 | 125 | 234 | 822 | 0; 93; 1; 0; 3 | 3; 207; 117; 0; 15 |
+| Land request | 166 | 189 | 248 | 411 | 2,889 | 0; 0; 173; 0; 5 | 0; 0; 577; 3; 23 |
+| Checkout of over 5 MB | 530 | 1,331 | 6,932 | 24,017 | 42,447 | 369; 0; 22; 212; 1,001 | 13,902; 0; 77; 2,753; 14,439, for 494 MB against 75 |
+
+| % of the cores | User; kernel | The node; jobs; simulator and inspector; sending | Disk | Hypervisor | Idle | Busy: p50; p90; last |
+|---|---|---|---|---|---|---|
+| Hosts, small jobs | 11; 15 | 9; 6; 7; 1 | 1 | 5 | 69 | 25; 30; 39 |
+| Hosts, with large jobs | 25; 34 | 25; 18; 8; 2 | 3 | 5 | 33 | 56; 75; 90 |
+| Region caches | 17; 11 | 20; 0; 0; 4 | 0 | 9 | 64 | 28; 30; 30 |
+| Stores | 19; 10 | 23; 0; 0; 3 | 1 | 9 | 61 | 29; 35; 35 |
+
+**The small jobs' tail has moved from the host's core to one event.** After the land of 5,000 scattered files, every job in every region misses, and [waits for three passes at each tier](direct-reads.md). On region caches of 2 cores, that queued small fetches for over a second.
+Without large jobs, the slowest 1% waited 79 ms for their turn and computed or waited for the core for 129 more, which is no better than on 500 machines. The largest jobs are last by design.
+
+The 5 s of slow lands after a heal did not recur: the other regions' median was above 500 ms in one second of the first run, and in none of the second. The healed region's own reads were normal after 4 s and about 2 s ([causes](heal-of-a-region.md)).
+
 ## What stands in the way
 
-- A host spends 38% of its core in the kernel, on creating and deleting files and on lookups through overlayfs and FUSE, and 29% in a JVM whose profile is flat. The full compiler [did not help](mounts-under-churn.md#what-failed).
-  The next gain needs fewer operations: a second FUSE request for the end of each listing, a hash on arrival and again on each read, and one request for each file that is read.
-- The simulator takes 7% of each host, and its deletions are charged to no job.
-- Nothing moves a job from a busy host. The slowest 1% sit on a few hosts, and only the CI system's scheduler could spread them.
-- Each store spends over a core, [mostly on reads of main](three-regions-tail.md#a-stores-processor-time).
+- A host spends a third of its core in the kernel, on creating and deleting files and on lookups through overlayfs and FUSE, and a quarter in a JVM whose profile is flat. [Fewer FUSE requests](mount-cpu.md) were not possible or gained nothing,
+  and the second hash guards against a wrong answer.
+- A wide land reaches the caches after main has moved to it.
+- The simulator and its inspector take 8% of each host, most of it at idle priority, and their deletions are charged to no job.
+- Nothing moves a job from a busy host. Only the CI system's scheduler could.
+- Each store spends about a core at 50 lands a second, [mostly on waking threads](three-regions-tail.md#a-stores-processor-time) for reads of main.

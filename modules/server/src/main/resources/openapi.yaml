@@ -530,7 +530,7 @@ paths:
   /v1/backup:
     post:
       operationId: streamBackup
-      summary: A checkpoint of one store, in the format of docs/operations.md. Needs the admin scope.
+      summary: A checkpoint of one store, in the format of docs/formats.md. Needs the admin scope.
       requestBody:
         required: true
         content:

@@ -121,7 +121,7 @@ class ModuleDependencyTest {
     noClasses()
         .that()
         .haveNameNotMatching(
-            ".*[.](ObjectStore|Column|Database|DatabaseOptions|DatabaseMerge|ObjectSalvage|CheckpointFiles|StorageVerifier)([$].*)?")
+            ".*[.](ObjectStore|Column|Database|DatabaseOptions|DatabaseMerge|ObjectSalvage|CheckpointFiles|ObjectVerifier)([$].*)?")
         .should()
         .accessField("dev.piton.store.storage.Column", "OBJECTS")
         .check(CLASSES);

@@ -4,7 +4,7 @@ import java.time.Duration;
 
 /**
  * How each kind of client chooses among its nodes and retries. Every policy fails over to the other
- * nodes, and hedges short calls. docs/architecture.md has the values as a table.
+ * nodes, and hedges short calls.
  */
 public enum RoutingPolicy {
   /** Tries the nodes in the given order, and probes only those that have failed. */
