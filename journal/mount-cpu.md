@@ -85,6 +85,19 @@ The rest was ten misses in turn, in interpreted code. On four cores, five files 
 - A later job that reads all takes 0.51 to 0.61, and a mount by id 1.50 to 1.61 × `piton cat`. Both miss their targets of 0.55 and 1.5 in two runs of three. An earlier commit met both on an idle machine.
 - A cold host that reads all named paths takes 1.14 to 1.30, against 1.00 to 1.14, mostly since `tar x` was faster.
 
+### On an idle machine
+
+Three runs at `ef22ee9b` on 32 idle cores, with a new seed (310777) and `--samples 3`. The output was cut before the rows of `piton cat`, the later jobs and the compile, so those are not settled.
+
+| Mount / `tar x` | Required | Idle | The busy 4 cores above |
+|---|---|---|---|
+| The first job on one core: a tenth; all | 0.3; 1.2 | 0.17 to 0.21; 1.10 to 1.20 | 0.15 to 0.16; 0.95 to 1.08 |
+| A cold host, all named paths | 1.5 | 0.63 to 0.71 | 1.14 to 1.30 |
+| The first job on all cores: a tenth; all | | 0.37 to 0.48; **2.9 to 3.4** | 0.17 to 0.37; 1.2 to 2.5 |
+| A cold host without paths: a tenth; all | | 1.5 to 1.8; 3.5 to 4.1 | 1.7 to 2.5; 3.7 to 3.9 |
+
+The same 66,700 requests take 9.8 to 11.9 s on 32 cores and 4.0 to 5.4 s on one, and twice the host's CPU time. The likely cause is waking an idle virtual core for each request and each reply, which was not profiled.
+
 ## What stands in the way
 
 The mounts take over four times the floor. The five checkouts are a third of the share, mostly in creating and deleting files, and no change to mounts reaches them. Of a mount's cost, about 40% is the job's own time, nearly all in the kernel; 20% is the reader,
