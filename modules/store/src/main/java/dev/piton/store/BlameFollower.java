@@ -47,12 +47,12 @@ final class BlameFollower implements AutoCloseable {
     this.storage = storage;
     this.tips = tips;
     this.service = service;
-    this.derivedSequence = storage.getBlames().readCursor();
     this.rateCheckSequence = tips.getTip().sequence();
     thread.start();
     resumeThread.start();
   }
 
+  /** Returns 0 until the thread has read the cursor. It never blocks. */
   long getDerivedSequence() {
     return derivedSequence;
   }

@@ -106,6 +106,8 @@ final class ReplicatedStore implements Store {
     counters = new StoreCounters();
     machine = new StoreStateMachine(storage, counters, options.fatalErrorHandler());
     log = logFactory.openLog(machine);
+    // Nothing below may read the storage on this thread. Damage, or a snapshot that the log is
+    // loading, would fail the read and leave the log open, so the store could not start again.
     logClient = new LogClient(options.nodeId(), log, machine);
     router = new LeaderRouter(options.nodeId(), logClient, peers);
 

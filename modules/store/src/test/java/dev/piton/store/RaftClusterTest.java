@@ -13,6 +13,12 @@ import dev.piton.model.Changeset;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
+import dev.piton.consensus.CorruptLogException;
+import dev.piton.io.FileOperations;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.util.TreeMap;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -75,6 +81,49 @@ class RaftClusterTest {
         assertThat(diffWithParent(recovered, landed.changeset())).containsExactly(path);
       });
       assertThat(cluster.getFatalErrors()).isEmpty();
+    }
+  }
+
+  /** The node recovers in the same process, so it must be able to open the log again. */
+  @Test
+  void releasesLogAfterStartWithAnyDamagedTable() throws IOException {
+    try (RaftCluster cluster = new RaftCluster(directory, 64 << 20)) {
+      String nodeId = cluster.awaitLeaderId();
+      Store store = cluster.getStore(nodeId);
+      landWithRetries(store, createRequest(Changeset.GENESIS_ID, writeText("f", "text\n")));
+      waitUntil(() -> store.getStatus().blameSequence() == 1);
+      waitUntil(() -> store.getStatus().gitSequence() == 1);
+      List.copyOf(cluster.getStores().keySet()).forEach(cluster::stopStore);
+
+      Path database = directory.resolve(nodeId).resolve("database/current");
+      Map<Path, byte[]> intactFiles = new TreeMap<>();
+      for (Path file : FileOperations.listDirectory(database)) {
+        intactFiles.put(file, Files.readAllBytes(file));
+      }
+      List<Path> tables =
+          intactFiles.keySet().stream().filter(file -> file.toString().endsWith(".sst")).toList();
+      assertThat(tables).hasSizeGreaterThan(4);
+      for (Path table : tables) {
+        FileOperations.deleteRecursively(database);
+        Files.createDirectory(database);
+        for (Map.Entry<Path, byte[]> file : intactFiles.entrySet()) {
+          byte[] content = file.getValue().clone();
+          if (file.getKey().equals(table)) {
+            content[0] ^= 1;
+          }
+          Files.write(file.getKey(), content);
+        }
+        try {
+          cluster.startStore(nodeId);
+          cluster.stopStore(nodeId);
+        } catch (CorruptLogException _) {
+          // The start reads only some tables, so either outcome is correct.
+        }
+        try (FileChannel lock =
+            FileOperations.tryLockFile(directory.resolve(nodeId).resolve("raft/lock"), false)) {
+          assertThat(lock).as("the log's lock after damage in table=%s", table).isNotNull();
+        }
+      }
     }
   }
 
