@@ -290,15 +290,19 @@ public final class LocalCluster {
   }
 
   /** Starts a stopped node on its old ports, and does not wait for it to be ready. */
-  public LocalNode startNode(String name, NodeLauncher launcher) throws IOException {
+  public Process startNode(String name, NodeLauncher launcher) throws IOException {
     try (DirectoryLock _ = DirectoryLock.acquire(directory)) {
       LocalNode node = getNode(name);
       if (node.readProcessState() != ProcessState.STOPPED) {
         throw new IllegalStateException(name + " is already running with pid=" + node.pid());
       }
-      launchNode(node, launcher, _ -> {});
-      return getNode(name);
+      return launchNode(node, launcher, _ -> {});
     }
+  }
+
+  /** Returns the last whole lines of a node's log, or an empty string if it has none. */
+  public String readLogTail(String name) {
+    return NodeProcesses.readLogTail(getNode(name));
   }
 
   public void waitUntilReady(String name, Duration timeout)
@@ -338,7 +342,7 @@ public final class LocalCluster {
   }
 
   /** Requires the directory lock. {@code onLaunch} runs before anything else can fail. */
-  private void launchNode(LocalNode node, NodeLauncher launcher, Consumer<LocalNode> onLaunch)
+  private Process launchNode(LocalNode node, NodeLauncher launcher, Consumer<LocalNode> onLaunch)
       throws IOException {
     if (node.socket() != null && !node.socket().startsWith(directory)) {
       RuntimeDirectory.createIfAbsent();
@@ -350,6 +354,7 @@ public final class LocalCluster {
       ClusterFile.read(directory).withNode(started).write(directory);
       permission.write('\n');
     }
+    return process;
   }
 
   private NodeProvisioner createProvisioner() {

@@ -115,7 +115,8 @@ class LocalClusterTest {
   void tracksNodeProcessAndNeverSignalsReusedPid() throws Exception {
     LocalCluster cluster = LocalCluster.create(directory.resolve("a cluster"), SMALL);
     NodeLauncher launcher = createLauncher("exec sleep 100");
-    LocalNode node = cluster.startNode("store-0", launcher);
+    cluster.startNode("store-0", launcher);
+    LocalNode node = cluster.getNode("store-0");
     ProcessHandle process = node.findProcess().orElseThrow();
     try {
       assertThatThrownBy(() -> cluster.startNode("store-0", launcher))

@@ -21,8 +21,13 @@ import java.util.regex.Pattern;
  * The logs of a local cluster at one moment.
  *
  * @param logsByNode the last {@link #MAX_LOG_BYTES} of each log
+ * @param crashReportsByName the {@code hs_err} files of the nodes' JVMs
  */
-record ClusterLogs(Path directory, Map<String, String> logsByNode, List<String> stoppedNodes) {
+record ClusterLogs(
+    Path directory,
+    Map<String, String> logsByNode,
+    Map<String, String> crashReportsByName,
+    List<String> stoppedNodes) {
   private static final int MAX_LOG_BYTES = 4 << 20;
   private static final int MAX_LINE_LENGTH = 220;
   private static final int LEADERSHIP_LINE_COUNT = 5;
@@ -69,9 +74,17 @@ record ClusterLogs(Path directory, Map<String, String> logsByNode, List<String> 
             new String(input.readNBytes(MAX_LOG_BYTES), UTF_8));
       }
     }
+    Map<String, String> crashReportsByName = new TreeMap<>();
+    for (Path file : FileOperations.listDirectory(directory)) { // The nodes' working directory.
+      String name = file.getFileName().toString();
+      if (name.startsWith("hs_err_")) {
+        crashReportsByName.put(name, new String(Files.readAllBytes(file), UTF_8));
+      }
+    }
     return new ClusterLogs(
         directory,
         logsByNode,
+        crashReportsByName,
         logsByNode.keySet().stream()
             .filter(node -> commandLines.stream().noneMatch(line -> line.contains(node + "/")))
             .toList());
@@ -81,6 +94,9 @@ record ClusterLogs(Path directory, Map<String, String> logsByNode, List<String> 
     Files.createDirectories(outputDirectory);
     for (Map.Entry<String, String> log : logsByNode.entrySet()) {
       Files.writeString(outputDirectory.resolve(log.getKey() + ".log"), log.getValue());
+    }
+    for (Map.Entry<String, String> report : crashReportsByName.entrySet()) {
+      Files.writeString(outputDirectory.resolve(report.getKey()), report.getValue());
     }
   }
 

@@ -23,6 +23,7 @@ class FailureReportTest {
       Path logs = Files.createDirectories(scratch.getPath().resolve("cluster/logs"));
       Files.writeString(logs.resolveSibling("cluster.json"), "{}");
       Files.writeString(logs.resolve("store-0.log"), LOG);
+      Files.writeString(logs.resolveSibling("hs_err_pid7.log"), "SIGBUS");
     }
 
     Throwable failure = new AssertionError("timeout", new IOException("refused"));
@@ -37,6 +38,7 @@ class FailureReportTest {
             "OutOfMemoryError")
         .doesNotContain("routine");
     assertThat(output.resolve("cluster-0/store-0.log")).hasContent(LOG);
+    assertThat(output.resolve("cluster-0/hs_err_pid7.log")).hasContent("SIGBUS");
   }
 
   @Test

@@ -27,12 +27,17 @@ public final class ScratchDirectory implements AutoCloseable {
 
   public static ScratchDirectory create() {
     try {
-      ScratchDirectory directory = new ScratchDirectory(Files.createTempDirectory("piton-"));
-      OPEN_DIRECTORIES.add(directory);
-      return directory;
+      return adoptDirectory(Files.createTempDirectory("piton-"));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Takes ownership of a temporary directory that a command has created. */
+  public static ScratchDirectory adoptDirectory(Path path) {
+    ScratchDirectory directory = new ScratchDirectory(path);
+    OPEN_DIRECTORIES.add(directory);
+    return directory;
   }
 
   /** Returns the directory of the commands of the running test class. */

@@ -8,6 +8,7 @@ import dev.piton.systemtests.harness.ScratchDirectory;
 import dev.piton.systemtests.harness.TestCommand;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -19,6 +20,8 @@ import tools.jackson.databind.JsonNode;
  */
 abstract class SimulatorTestBase {
   private static final Duration TIMEOUT = Duration.ofMinutes(6);
+  private static final Pattern KEPT_DIRECTORY =
+      Pattern.compile("(?m)^Keeping (/.*/piton-sim\\d+)$");
 
   static ScratchDirectory scratch;
   static Path repository;
@@ -59,6 +62,7 @@ abstract class SimulatorTestBase {
             "--trace",
             trace,
             "--json",
+            "--keep",
             "--warm-up",
             1,
             "--stores",
@@ -69,6 +73,14 @@ abstract class SimulatorTestBase {
             1);
     CommandResult result =
         createCommand(Stream.concat(arguments, Stream.of(options)).toArray()).run();
+    // Closing retains the nodes' logs for the report of a failure.
+    KEPT_DIRECTORY
+        .matcher(result.stderr())
+        .results()
+        .forEach(match -> ScratchDirectory.adoptDirectory(Path.of(match.group(1))).close());
+    assertThat(result.stdoutBytes())
+        .as("the report, with stderr: %s", result.stderr())
+        .isNotEmpty();
     JsonNode report = result.parseJson();
     assertThat(result.exitCode())
         .as(

@@ -267,8 +267,13 @@ public sealed interface HistoryRecord {
   record Peer(Call job, ReadPlan plan, long tarMicros, @Nullable String error)
       implements HistoryRecord {}
 
-  /** A node was found dead at {@code atMicros}, although no fault held it. */
-  record NodeExit(long atMicros, String node, String logFile) implements HistoryRecord {}
+  /**
+   * A node was found dead at {@code atMicros}, although no fault held it.
+   *
+   * @param exitCode 128 + N if signal N terminated it
+   */
+  record NodeExit(long atMicros, String node, int exitCode, String logFile, String logTail)
+      implements HistoryRecord {}
 
   /**
    * The clock of another process read {@code referenceMicros} at some time from {@code sendMicros}

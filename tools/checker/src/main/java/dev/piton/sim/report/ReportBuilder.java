@@ -314,9 +314,13 @@ public final class ReportBuilder {
     }
     for (NodeExit exit : nodeExits) {
       failures.add(
-          "node=%s was dead at_ms=%d, although no fault held it; --keep keeps log_file=%s"
+          "node=%s was dead at_ms=%d, although no fault held it; exit_code=%d; --keep keeps log_file=%s, which ends with:\n%s"
               .formatted(
-                  exit.node(), (exit.atMicros() - run.startMicros()) / 1000, exit.logFile()));
+                  exit.node(),
+                  (exit.atMicros() - run.startMicros()) / 1000,
+                  exit.exitCode(),
+                  exit.logFile(),
+                  exit.logTail()));
     }
     if (lastAuditMicros < run.startMicros()) {
       failures.add(

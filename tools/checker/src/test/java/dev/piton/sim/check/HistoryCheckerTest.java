@@ -409,7 +409,7 @@ class HistoryCheckerTest {
             directory.resolve("history"),
             2L,
             createCat(10, "a/x", 2L, SECOND_TEXT),
-            new NodeExit(500_001, "store-2", "store-2.log"));
+            new NodeExit(500_001, "store-2", 134, "store-2.log", "SIGSEGV"));
 
     Report report =
         ReportBuilder.buildReport(repository, List.of(history), ClockAssumptions.SINGLE_CLOCK);
@@ -418,7 +418,7 @@ class HistoryCheckerTest {
     assertThat(report.failures())
         .singleElement()
         .asString()
-        .contains("node=store-2 was dead at_ms=500");
+        .contains("node=store-2 was dead at_ms=500", "exit_code=134", "SIGSEGV");
   }
 
   @Test

@@ -3,7 +3,6 @@ package dev.piton.sim.local;
 import dev.piton.cluster.LocalNode;
 import dev.piton.config.Role;
 import dev.piton.sim.history.HistoryRecord.Fault;
-import dev.piton.sim.history.HistoryRecord.NodeExit;
 import dev.piton.sim.history.HistoryWriter;
 import dev.piton.sim.network.SimulatedNetwork;
 import dev.piton.sim.run.RunClock;
@@ -98,8 +97,7 @@ final class FaultInjector implements AutoCloseable {
   void recordNodeExits(List<? extends FaultSubject> subjects) throws IOException {
     for (FaultSubject subject : subjects) {
       if (subject instanceof NodeProcess node && !node.isRunning()) {
-        history.writeRecord(
-            new NodeExit(RunClock.readMicros(), node.getName(), node.node().logFile().toString()));
+        history.writeRecord(node.describeExit());
       }
     }
   }

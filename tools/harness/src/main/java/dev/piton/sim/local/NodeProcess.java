@@ -7,9 +7,11 @@ import dev.piton.cluster.NodeLauncher;
 import dev.piton.cluster.ProcessState;
 import dev.piton.config.Role;
 import dev.piton.io.FileOperations;
+import dev.piton.sim.history.HistoryRecord.NodeExit;
 import dev.piton.sim.run.FileTrees;
 import dev.piton.sim.run.NativeTools;
 import dev.piton.sim.run.NodeMonitor;
+import dev.piton.sim.run.RunClock;
 import dev.piton.sim.trace.TraceEvent;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -20,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param disk null unless the trace has a disk fault
  * @param clock null unless the trace has a clock fault
  * @param memoryGroup null unless its memory is limited
+ * @param lastProcess holds null before the first start
  */
 record NodeProcess(
     LocalCluster cluster,
@@ -35,7 +39,8 @@ record NodeProcess(
     LocalNode node,
     @Nullable FaultyDisk disk,
     @Nullable FaultyClock clock,
-    @Nullable MemoryGroup memoryGroup)
+    @Nullable MemoryGroup memoryGroup,
+    AtomicReference<@Nullable Process> lastProcess)
     implements FaultSubject {
   private static final int CORRUPTED_FILE_COUNT = 3;
   private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
@@ -83,7 +88,8 @@ record NodeProcess(
         node,
         disk,
         clock,
-        memoryGroup);
+        memoryGroup,
+        new AtomicReference<>());
   }
 
   FaultyClock getClock() {
@@ -108,7 +114,7 @@ record NodeProcess(
   }
 
   private void startProcess() throws IOException {
-    cluster.startNode(node.name(), launcher);
+    lastProcess.set(cluster.startNode(node.name(), launcher));
     if (memoryGroup != null) {
       memoryGroup.addProcess(findProcess().pid());
     }
@@ -120,7 +126,8 @@ record NodeProcess(
     cluster.stopNode(node.name());
     FileOperations.deleteRecursively(Path.of(node.dataDirectory() + ".mounts"));
     FileOperations.deleteRecursively(node.dataDirectory());
-    cluster.startNode(node.name(), JoinScript.createLauncher(cluster, node.name(), launcher));
+    lastProcess.set(
+        cluster.startNode(node.name(), JoinScript.createLauncher(cluster, node.name(), launcher)));
     waitUntilReady();
   }
 
@@ -182,6 +189,16 @@ record NodeProcess(
 
   boolean isRunning() throws IOException {
     return cluster.getNode(node.name()).findProcess().isPresent();
+  }
+
+  /** The node must have been started, and must have exited. */
+  NodeExit describeExit() {
+    return new NodeExit(
+        RunClock.readMicros(),
+        node.name(),
+        Objects.requireNonNull(lastProcess.get()).onExit().join().exitValue(),
+        node.logFile().toString(),
+        cluster.readLogTail(node.name()));
   }
 
   NodeMonitor getMonitor() {
