@@ -64,3 +64,22 @@ It still votes, and keeps its data, which may hold the only copy of a land. No s
 drafts or abandonments, or, unless a collection lies between them, one of its uploads. It reports that in `raft.snapshot_error`.
 Other writes that a snapshot lacks may have been collected or never committed. The store loads it, after saving them in `store/database/retained/`: an upload of the
 last 7 days as `upload-DIGEST`, and an unapplied log entry as `entry-INDEX-DIGEST`. It logs each file. Delete them at will, unless stores have differed.
+
+## A damaged blame table stopped the store
+
+`SimulatorFaultsTest` once found a store dead after `corrupt store-leader`, and 25 more such faults did not repeat it. That fault flips a byte in 3 of about 35 files, and the bytes that
+mattered were a quarter of one file. So the damage was aimed instead: 965 single bytes of a killed store's state, among them every file, each record header of the `MANIFEST`, and the headers
+and footers of tables, a blob file and the log. Each was opened in one JVM, in about half a second.
+
+| Outcome of the start | Cases |
+|---|---|
+| It opens, and finds any damage later | 398 |
+| It reports the damage | 536 |
+| It reports the damage, and leaves the log locked | 31, all in the block with blame's cursor |
+
+`BlameFollower` read that cursor in its constructor, after the log was open. The failure closed only the database, so the second start, which precedes a discard, exited with
+`is in use by another replica`, at every restart. Release 0.6.0 has the same read. The follower's thread reads the cursor anyway, so the constructor's read is gone, and no read follows the opening
+of the log. Closing the log after the failure would have left the threads that had started by then, and the read could also fail while the log loaded a snapshot.
+`RaftClusterTest` damages each table in turn, and fails with that read.
+
+Wrong guesses: RocksDB's unchecksummed footers, `CURRENT` as invalid UTF-8, a port taken while the store was down, and the minimum interval between two recoveries.
