@@ -17,10 +17,11 @@ import org.jspecify.annotations.Nullable;
 public record MainRequest(List<Read> reads) {
   public static final int MAX_READ_COUNT = 16;
   public static final MainRequest TIP_ONLY = new MainRequest(List.of());
+  public static final MainRequest WITH_REFS = of(Kind.REFS, List.of());
   public static final int MAX_PATH_COUNT = 64;
 
   private static final List<Kind> KINDS_BY_WIRE_CODE =
-      List.of(Kind.BUNDLE, Kind.CONTENT, Kind.ENTRIES, Kind.BLAME);
+      List.of(Kind.BUNDLE, Kind.CONTENT, Kind.ENTRIES, Kind.BLAME, Kind.REFS, Kind.GIT_LISTING);
 
   /** What the caller does with the paths. */
   public enum Kind {
@@ -31,7 +32,11 @@ public record MainRequest(List<Read> reads) {
     /** Fetches their tree entries. */
     ENTRIES,
     /** Reads their blames. */
-    BLAME
+    BLAME,
+    /** Has no paths, and takes {@link TipBundle#refVersion}. */
+    REFS,
+    /** As {@link #REFS}, for a Git client, whose read may wait for others to share a request. */
+    GIT_LISTING
   }
 
   /**
@@ -63,8 +68,32 @@ public record MainRequest(List<Read> reads) {
     return of(Kind.BLAME, List.of(path));
   }
 
+  /** Precedes a Git client's fetch of {@code paths}, which may be empty. */
+  public static MainRequest ofGitListing(List<RepositoryPath> paths) {
+    Read listing = new Read(Kind.GIT_LISTING, List.of(), null);
+    return new MainRequest(
+        paths.isEmpty() ? List.of(listing) : List.of(listing, new Read(Kind.CONTENT, paths, null)));
+  }
+
   public static MainRequest of(Kind kind, List<RepositoryPath> paths) {
     return new MainRequest(List.of(new Read(kind, paths, null)));
+  }
+
+  public boolean isGitListing() {
+    return hasKind(Kind.GIT_LISTING);
+  }
+
+  public boolean needsRefVersion() {
+    return hasKind(Kind.REFS) || isGitListing();
+  }
+
+  private boolean hasKind(Kind kind) {
+    for (Read read : reads) {
+      if (read.kind() == kind) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns the reads whose objects belong in the response. */

@@ -27,10 +27,21 @@ public final class RefService {
 
   /**
    * Selects the first {@code limit} refs whose Git name has {@code prefix}, after {@code after}.
+   *
+   * @param version a {@link TipBundle#refVersion}, or null. A node that has reached it responds
+   *     alone, so the result is as current as that read of main
    */
-  public record Query(String prefix, @Nullable RefName after, int limit) {
+  public record Query(String prefix, @Nullable RefName after, int limit, @Nullable Long version) {
     public Query {
       Limits.checkLimit("limit", limit, MAX_PAGE_SIZE);
+    }
+
+    public Query(String prefix, @Nullable RefName after, int limit) {
+      this(prefix, after, limit, null);
+    }
+
+    public boolean acceptsVersion(long reachedVersion) {
+      return version != null && reachedVersion >= version;
     }
   }
 
@@ -93,12 +104,15 @@ public final class RefService {
                   encoder
                       .writeString(query.prefix())
                       .writeOptional(query.after(), RefName::writeTo)
-                      .writeVarint(query.limit()),
+                      .writeVarint(query.limit())
+                      .writeOptional(
+                          query.version(), (version, output) -> output.writeVarint(version)),
               decoder ->
                   new Query(
                       decoder.readString(),
                       decoder.readOptional(RefName::readFrom),
-                      decoder.readInt())),
+                      decoder.readInt(),
+                      decoder.readOptional(Decoder::readVarint))),
           REF.toListCodec());
 
   /** Returns a page of the refs above a version, by ascending version. A short page is the last. */
@@ -146,9 +160,16 @@ public final class RefService {
 
   /** Returns every ref whose Git name starts with {@code prefix}. */
   public static List<Ref> listRefs(Repository repository, String prefix) {
-    List<Ref> refs = new ArrayList<>(LIST.call(repository, new Query(prefix, null, MAX_PAGE_SIZE)));
+    return listRefs(repository, prefix, null);
+  }
+
+  /** {@code version} is as in {@link Query}. */
+  public static List<Ref> listRefs(Repository repository, String prefix, @Nullable Long version) {
+    List<Ref> refs =
+        new ArrayList<>(LIST.call(repository, new Query(prefix, null, MAX_PAGE_SIZE, version)));
     for (int count = MAX_PAGE_SIZE; refs.size() == count; count += MAX_PAGE_SIZE) {
-      refs.addAll(LIST.call(repository, new Query(prefix, refs.getLast().name(), MAX_PAGE_SIZE)));
+      refs.addAll(
+          LIST.call(repository, new Query(prefix, refs.getLast().name(), MAX_PAGE_SIZE, version)));
     }
     return refs;
   }

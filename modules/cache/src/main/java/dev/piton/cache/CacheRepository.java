@@ -119,11 +119,16 @@ public abstract sealed class CacheRepository implements Repository, AutoCloseabl
     return tips.findRecentTip();
   }
 
+  /** A Git listing waits for others only at its first node, since checkouts may then join it. */
+  static MainRequest selectRefRequest(MainRequest request) {
+    return request.needsRefVersion() ? MainRequest.WITH_REFS : MainRequest.TIP_ONLY;
+  }
+
   /**
    * Runs {@code read} at a recent tip, since most of what it loads also applies to the real one.
    */
   final void startPrefetch(MainRequest.Read read) {
-    if (mainReader.getMeanLatencyNanos() >= MIN_PREFETCH_LATENCY_NANOS) {
+    if (!read.paths().isEmpty() && mainReader.getMeanLatencyNanos() >= MIN_PREFETCH_LATENCY_NANOS) {
       startPrefetchTask(() -> prefetch(read));
     }
   }
@@ -149,6 +154,7 @@ public abstract sealed class CacheRepository implements Repository, AutoCloseabl
       case BUNDLE, CONTENT -> fetcher.prefetch(new Want.Walk(recent, paths, Want.Depth.CONTENT));
       case ENTRIES -> fetcher.prefetch(new Want.Walk(recent, paths, Want.Depth.PATH));
       case BLAME -> read.paths().forEach(path -> readBlame(recent, path));
+      case REFS, GIT_LISTING -> {}
     }
   }
 

@@ -66,20 +66,22 @@ public final class HostCache extends CacheRepository {
 
   @Override
   public TipBundle readMain(MainRequest request) {
-    Future<TipBundle> response = mainReader.startRead(toUpstreamRequest(request));
+    Future<TipBundle> response =
+        mainReader.startRead(toUpstreamRequest(request), request.isGitListing());
     for (MainRequest.Read read : request.reads()) {
       if (read.kind() != MainRequest.Kind.BUNDLE) {
         startPrefetch(read);
       }
     }
-    Tip tip = mainReader.awaitRead(response).tip();
-    return BundleCollector.collectBundle(objects, tip, request.listBundleReads());
+    TipBundle main = mainReader.awaitRead(response);
+    return BundleCollector.collectBundle(objects, main.tip(), request.listBundleReads())
+        .withRefVersion(request, main.refVersion());
   }
 
   /** The prefetch loads content at the known tip, and the bundle adds what has changed since. */
   private MainRequest toUpstreamRequest(MainRequest request) {
     Tip known = findKnownTip();
-    List<MainRequest.Read> reads = new ArrayList<>();
+    List<MainRequest.Read> reads = new ArrayList<>(selectRefRequest(request).reads());
     for (MainRequest.Read read : request.reads()) {
       if (read.kind() == MainRequest.Kind.BUNDLE) {
         reads.add(read);

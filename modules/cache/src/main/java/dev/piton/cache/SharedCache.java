@@ -125,14 +125,17 @@ public final class SharedCache extends CacheRepository {
   /** Asks upstream for the tip alone, since the feed delivers the new objects. */
   @Override
   public TipBundle readMain(MainRequest request) {
-    Future<TipBundle> response = mainReader.startRead(MainRequest.TIP_ONLY);
+    Future<TipBundle> response =
+        mainReader.startRead(selectRefRequest(request), request.isGitListing());
     request.reads().stream().filter(read -> read.base() == null).forEach(this::startPrefetch);
-    Tip tip = mainReader.awaitRead(response).tip();
+    TipBundle main = mainReader.awaitRead(response);
+    Tip tip = main.tip();
     List<MainRequest.Read> bundleReads = request.listBundleReads();
     if (!bundleReads.isEmpty()) {
       tips.awaitFeed(tip.sequence());
     }
-    return BundleCollector.collectBundle(objects, tip, bundleReads);
+    return BundleCollector.collectBundle(objects, tip, bundleReads)
+        .withRefVersion(request, main.refVersion());
   }
 
   @Override

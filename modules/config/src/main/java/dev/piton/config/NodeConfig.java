@@ -108,12 +108,27 @@ public record NodeConfig(
    */
   public record StorePeer(String name, HostPort raftAddress, URI url, int region) {}
 
-  /** Explicit sizes. An absent one is derived from the machine by {@link NodeConfig}'s getters. */
+  /**
+   * Explicit sizes. An absent one is derived from the machine by {@link NodeConfig}'s getters.
+   *
+   * @param warmsGitTrees whether a cache builds the tip's Git trees ahead, so that its first
+   *     blobless clone of the plain URL is as fast as later ones. Off by default: it takes 220 MB
+   *     for 3 million files, and fixes the Git ids before an operator can anchor them. Turn it on
+   *     for region caches that serve such clones. See journal/git-fetch.md
+   */
   public record Capacity(
       @Nullable Long cacheMemoryBytes,
       @Nullable Long cacheDiskBytes,
-      @Nullable Long diskReserveBytes) {
+      @Nullable Long diskReserveBytes,
+      boolean warmsGitTrees) {
     public static final Capacity DEFAULT = new Capacity(null, null, null);
+
+    public Capacity(
+        @Nullable Long cacheMemoryBytes,
+        @Nullable Long cacheDiskBytes,
+        @Nullable Long diskReserveBytes) {
+      this(cacheMemoryBytes, cacheDiskBytes, diskReserveBytes, false);
+    }
   }
 
   /** Returns the Raft settings of a store. */

@@ -70,11 +70,12 @@ public final class NodeConfigFile {
 
   /** Reads a {@code capacity} table, which topology files have too. */
   public static Capacity readCapacity(TomlTable table) {
-    table.allowKeys("cache_memory", "cache_disk", "disk_reserve");
+    table.allowKeys("cache_memory", "cache_disk", "disk_reserve", "warm_git_trees");
     return new Capacity(
         table.findValue("cache_memory", Values::parseSize).orElse(null),
         table.findValue("cache_disk", Values::parseSize).orElse(null),
-        table.findValue("disk_reserve", Values::parseSize).orElse(null));
+        table.findValue("disk_reserve", Values::parseSize).orElse(null),
+        table.isTrue("warm_git_trees"));
   }
 
   private static Listeners readListeners(TomlTable root, Role role) {

@@ -54,6 +54,7 @@ public final class NodeConfigWriter {
     appendEntry("cache_memory", Values.formatSize(config.capacity().cacheMemoryBytes()));
     appendEntry("cache_disk", Values.formatSize(config.capacity().cacheDiskBytes()));
     appendEntry("disk_reserve", Values.formatSize(config.capacity().diskReserveBytes()));
+    appendEntry("warm_git_trees", config.capacity().warmsGitTrees() ? true : null);
     BucketConfig bucket = config.bucket();
     if (bucket != null) {
       text.append("\n[bucket]\n");

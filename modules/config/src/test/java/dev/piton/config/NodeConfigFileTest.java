@@ -31,6 +31,7 @@ class NodeConfigFileTest {
       [capacity]
       cache_memory = "2 MiB"
       cache_disk = "3gb"
+      warm_git_trees = true
 
       [raft]
       listen = "10.0.0.1:7400"

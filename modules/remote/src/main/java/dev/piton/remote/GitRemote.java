@@ -71,9 +71,7 @@ public final class GitRemote {
       UploadPackV2.writeAdvertisement(writer);
     } else {
       UploadPackV0.writeAdvertisement(
-          openNamespace(url, new GitObjects(repository, treeCache, maxKeptBytes))
-              .listRefs(List.of()),
-          writer);
+          openNamespace(url, openObjects()).listRefs(List.of()), writer);
     }
   }
 
@@ -84,7 +82,7 @@ public final class GitRemote {
   public void serveUploadPack(
       RemoteUrl url, @Nullable String protocol, InputStream body, RemoteResponse response)
       throws IOException {
-    GitObjects objects = new GitObjects(repository, treeCache, maxKeptBytes);
+    GitObjects objects = openObjects();
     Namespace namespace = openNamespace(url, objects);
     PacketReader reader = new PacketReader(new BufferedInputStream(body));
     response.setCommitListener(id -> servedCommits.recordCommit(url, id));
@@ -118,13 +116,22 @@ public final class GitRemote {
    */
   public List<String> serveReceivePack(
       RemoteUrl url, Caller caller, InputStream body, OutputStream output) throws IOException {
-    GitObjects objects = new GitObjects(repository, treeCache, maxKeptBytes);
+    GitObjects objects = openObjects();
     PushedStack.BaseFinder bases =
         url instanceof RemoteUrl.View view
             ? new ViewNamespace(objects, view, listedViews)
             : openRepositoryBases();
     return new ReceivePack(objects, bases, caller)
         .serveRequest(new BufferedInputStream(body), new PacketWriter(output));
+  }
+
+  /** Returns a task that keeps the tip's Git trees cached, until its thread is interrupted. */
+  public Runnable createTreeWarmer() {
+    return new TreeWarmer(this::openObjects);
+  }
+
+  GitObjects openObjects() {
+    return new GitObjects(repository, treeCache, maxKeptBytes);
   }
 
   private RepositoryBases openRepositoryBases() {

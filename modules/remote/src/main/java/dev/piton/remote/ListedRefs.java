@@ -20,6 +20,7 @@ import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.Future;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The tags and release branches as Git's refs. Thread-safe. */
 final class ListedRefs {
@@ -34,22 +35,29 @@ final class ListedRefs {
     this.repository = repository;
   }
 
-  /** Starts the read of the refs that {@code prefixes} may select, unless there can be none. */
-  Future<List<Ref>> startRead(List<String> prefixes) {
-    List<String> selectors =
-        Stream.of(RefName.Kind.values())
-            .map(RefName.Kind::getGitPrefix)
-            .filter(kind ->
-                Namespace.isListed(kind, prefixes)
-                    || prefixes.stream()
-                        .anyMatch(
-                            prefix -> prefix.startsWith(kind) && !prefix.equals(Namespace.MAIN)))
-            .toList();
-    return selectors.isEmpty()
+  /** Returns the prefix of each kind of ref that {@code prefixes} may select. */
+  static List<String> selectKinds(List<String> prefixes) {
+    return Stream.of(RefName.Kind.values())
+        .map(RefName.Kind::getGitPrefix)
+        .filter(kind ->
+            Namespace.isListed(kind, prefixes)
+                || prefixes.stream()
+                    .anyMatch(prefix -> prefix.startsWith(kind) && !prefix.equals(Namespace.MAIN)))
+        .toList();
+  }
+
+  /**
+   * Starts the read of the refs that {@code prefixes} may select, unless there can be none.
+   *
+   * @param version as in {@link RefService.Query}
+   */
+  Future<List<Ref>> startRead(List<String> prefixes, @Nullable Long version) {
+    List<String> kinds = selectKinds(prefixes);
+    return kinds.isEmpty()
         ? CompletableFuture.completedFuture(List.of())
         : CompletableFuture.supplyAsync(
             () ->
-                RefService.listRefs(repository, selectors.size() == 1 ? selectors.getFirst() : ""),
+                RefService.listRefs(repository, kinds.size() == 1 ? kinds.getFirst() : "", version),
             Thread::startVirtualThread);
   }
 
@@ -82,7 +90,7 @@ final class ListedRefs {
   }
 
   List<Namespace.Ref> listAllRefs() {
-    return finishRead(startRead(List.of()), List.of());
+    return finishRead(startRead(List.of(), null), List.of());
   }
 
   /** Returns the annotated tags of {@code commits} that this node has listed. */

@@ -6,6 +6,7 @@ import dev.piton.api.MainRequest;
 import dev.piton.api.Repository;
 import dev.piton.api.RequestContext;
 import dev.piton.api.Tip;
+import dev.piton.api.TipBundle;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.GitCommitId;
@@ -26,7 +27,6 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -63,19 +63,28 @@ final class RepositoryNamespace implements Namespace {
     this.treeRequests = treeRequests;
   }
 
-  /** Reads main only if it is listed. A draft is listed only for a prefix that names it whole. */
+  /**
+   * One read of main also dates the other refs. A draft is listed only for a prefix that names it
+   * whole.
+   */
   @Override
   public List<Ref> listRefs(List<String> prefixes) {
-    Future<List<dev.piton.api.Ref>> namedRefs = listedRefs.startRead(prefixes);
     List<Ref> refs = new ArrayList<>();
-    if (Namespace.isListed(HEAD, prefixes) || Namespace.isListed(MAIN, prefixes)) {
-      Optional<GitId> id =
-          RequestContext.getCurrent().computeWithMemory(() -> Optional.ofNullable(readMainId()));
-      refs.addAll(Namespace.listMainRefs(id.orElse(null), prefixes));
+    boolean listsMain = Namespace.isListed(HEAD, prefixes) || Namespace.isListed(MAIN, prefixes);
+    if (listsMain || !ListedRefs.selectKinds(prefixes).isEmpty()) {
+      RequestContext context = RequestContext.getCurrent();
+      MainRequest request = MainRequest.ofGitListing(hint == null ? List.of() : hint.toPaths());
+      TipBundle main = context.computeWithMemory(() -> repository.readMain(request));
+      Future<List<dev.piton.api.Ref>> namedRefs = listedRefs.startRead(prefixes, main.refVersion());
+      if (listsMain) {
+        GitId id =
+            main.tip().sequence() == 0
+                ? null
+                : context.computeWithMemory(() -> readCommitId(main.tip()));
+        refs.addAll(Namespace.listMainRefs(id, prefixes));
+      }
+      refs.addAll(context.computeWithMemory(() -> listedRefs.finishRead(namedRefs, prefixes)));
     }
-    refs.addAll(
-        RequestContext.getCurrent()
-            .computeWithMemory(() -> listedRefs.finishRead(namedRefs, prefixes)));
     refs.sort(Comparator.comparing(Ref::name, Utf8.ORDER));
     for (String prefix : prefixes.stream().distinct().toList()) {
       Matcher draft = DRAFT_REF.matcher(prefix);
@@ -88,14 +97,7 @@ final class RepositoryNamespace implements Namespace {
   }
 
   /** The fetch of a hint follows, so its id lists share the round trip of the commit's id. */
-  private @Nullable GitId readMainId() {
-    Tip tip =
-        hint == null
-            ? repository.readMain()
-            : repository.readMain(MainRequest.of(MainRequest.Kind.CONTENT, hint.toPaths())).tip();
-    if (tip.sequence() == 0) {
-      return null;
-    }
+  private GitId readCommitId(Tip tip) {
     if (hint == null) {
       return index.readCommit(tip.changeset()).id();
     }

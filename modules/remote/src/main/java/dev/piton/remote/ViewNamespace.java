@@ -105,7 +105,7 @@ final class ViewNamespace implements Namespace, PushedStack.BaseFinder {
 
   private CommitNode buildCurrentView() {
     ChangesetId changeset =
-        url.revision().resolveId(repository, MainRequest.of(MainRequest.Kind.CONTENT, url.paths()));
+        url.revision().resolveId(repository, MainRequest.ofGitListing(url.paths()));
     if (changeset.equals(Changeset.GENESIS_ID)) {
       throw PitonException.notFound("main is empty, so it has no view");
     }

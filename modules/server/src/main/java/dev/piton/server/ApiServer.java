@@ -155,7 +155,7 @@ final class ApiServer implements AutoCloseable {
             new WatchEndpoint(repository, queries, backend.getHistory()).getRoutes(),
             new WriteEndpoints(repository).getRoutes(),
             new RefEndpoints(repository).getRoutes(),
-            new GitEndpoints(repository, backend.findUpstream()).getRoutes(),
+            new GitEndpoints(backend.getGitRemote(), backend.findUpstream()).getRoutes(),
             new RpcEndpoints(repository, backend.getFeedSource()).getRoutes(),
             new NodeEndpoints(
                     backend::getStatus,

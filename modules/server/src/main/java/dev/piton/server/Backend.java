@@ -8,6 +8,7 @@ import dev.piton.client.PitonClient;
 import dev.piton.config.NodeConfig;
 import dev.piton.query.TreeSearches;
 import dev.piton.query.narrow.SearchAccelerator;
+import dev.piton.remote.GitRemote;
 import dev.piton.security.TimeBounds;
 import dev.piton.server.access.JoinedHosts;
 import dev.piton.server.endpoint.NodeStatus;
@@ -26,6 +27,10 @@ interface Backend extends AutoCloseable {
 
   default Searches createSearches(String epoch) {
     return new TreeSearches(getRepository(), epoch, SearchAccelerator.NONE);
+  }
+
+  default GitRemote getGitRemote() {
+    return new GitRemote(getRepository());
   }
 
   default FeedSource getFeedSource() {

@@ -15,6 +15,7 @@ import dev.piton.client.HttpTransport;
 import dev.piton.client.PitonClient;
 import dev.piton.client.routing.RoutingPolicy;
 import dev.piton.config.NodeConfig;
+import dev.piton.remote.GitRemote;
 import dev.piton.security.TimeBounds;
 import dev.piton.security.TokenVerifier;
 import dev.piton.server.access.HostEnrollment;
@@ -50,6 +51,8 @@ final class CacheBackend implements Backend {
   private final PitonClient upstream;
   private final CacheRepository cache;
   private final CacheSearches searches;
+  private final GitRemote gitRemote;
+  private final Thread gitTreeWarmer;
   private final BooleanSupplier isNodeReady;
   private final PolicyFollower policyFollower;
   private final TokenExchange tokenExchange;
@@ -77,6 +80,15 @@ final class CacheBackend implements Backend {
             config, cache::getPolicy, this::getTimeBounds, upstream, cache.getServices());
     policyFollower =
         new PolicyFollower(config.role(), upstream, cache.getPolicies(), cache.getServices());
+    gitRemote = new GitRemote(cache);
+    gitTreeWarmer =
+        Thread.ofPlatform()
+            .name("git-tree-warmer")
+            .daemon()
+            .unstarted(gitRemote.createTreeWarmer());
+    if (config.capacity().warmsGitTrees()) {
+      gitTreeWarmer.start();
+    }
   }
 
   /** For a region cache. */
@@ -164,6 +176,11 @@ final class CacheBackend implements Backend {
   @Override
   public Searches createSearches(String epoch) {
     return searches.getSearches();
+  }
+
+  @Override
+  public GitRemote getGitRemote() {
+    return gitRemote;
   }
 
   @Override
@@ -282,6 +299,7 @@ final class CacheBackend implements Backend {
 
   @Override
   public void close() {
+    gitTreeWarmer.interrupt();
     policyFollower.close();
     searches.close();
     cache.close();

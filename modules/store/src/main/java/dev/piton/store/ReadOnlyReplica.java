@@ -67,7 +67,8 @@ final class ReadOnlyReplica implements ReadOnlyRepository, FeedSource {
   public TipBundle readMain(MainRequest request) {
     try {
       logClient.awaitReadIndex();
-      return TipBundle.of(tips.getTip());
+      Long refVersion = request.needsRefVersion() ? storage.getRefs().readVersion() : null;
+      return new TipBundle(tips.getTip(), List.of(), refVersion);
     } catch (PitonException e) {
       throw new MainUnavailableException(
           requireNonNull(e.getMessage()), hasRecovered() ? tips.getTip().changeset() : null, e);

@@ -25,7 +25,11 @@ final class RefReads {
           return Optional.ofNullable(refs.findRef(name));
         });
     registry.addHandler(
-        RefService.LIST, (_, query) -> readCurrent(logClient, () -> refs.listRefs(query)));
+        RefService.LIST,
+        (_, query) ->
+            query.acceptsVersion(refs.readVersion())
+                ? refs.listRefs(query)
+                : readCurrent(logClient, () -> refs.listRefs(query)));
     registry.addHandler(
         RefService.LIST_CHANGES,
         (_, version) -> readCurrent(logClient, () -> refs.listChanges(version)));

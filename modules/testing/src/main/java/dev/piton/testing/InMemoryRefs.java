@@ -38,6 +38,10 @@ final class InMemoryRefs {
         });
   }
 
+  synchronized long getVersion() {
+    return refs.size();
+  }
+
   private synchronized Ref createRef(RefService.Creation creation) {
     if (streamRefs().anyMatch(ref -> ref.name().equals(creation.name()))) {
       throw new PitonException(ErrorCode.CONFLICT, creation.name().describe() + " already exists");

@@ -71,6 +71,7 @@ public class InMemoryRepository implements Repository, FeedSource {
   private final InMemoryDrafts drafts = new InMemoryDrafts(this, this::storeDraft);
   private final InMemoryDraftBuilder draftBuilder = new InMemoryDraftBuilder(this, objects, drafts);
   private final InMemoryLands lands = new InMemoryLands(this, objects, drafts, draftBuilder, tips);
+  private final InMemoryRefs refs = new InMemoryRefs();
   private final ServiceRegistry services = new ServiceRegistry();
   private final List<ChangesetId> storedDrafts = new CopyOnWriteArrayList<>();
   private final ReplicaGitIndex gitIndex =
@@ -84,7 +85,7 @@ public class InMemoryRepository implements Repository, FeedSource {
     services.addHandler(ChangeRecord.READ, (_, ids) -> drafts.readChanges(ids));
     services.addHandler(KeyLookups.FIND_DRAFT, drafts::findDraft);
     services.addHandler(KeyLookups.FIND_LAND, this::findLand);
-    new InMemoryRefs().addHandlers(services);
+    refs.addHandlers(services);
   }
 
   /** Lands {@code files} on the tip, which must succeed. */
@@ -133,7 +134,7 @@ public class InMemoryRepository implements Repository, FeedSource {
   /** Calls {@link #readMain()}, so that a test overrides only that. */
   @Override
   public TipBundle readMain(MainRequest request) {
-    return TipBundle.of(readMain());
+    return TipBundle.of(readMain()).withRefVersion(request, refs.getVersion());
   }
 
   @Override

@@ -44,6 +44,12 @@ public final class MainReader {
 
   private static final long MAX_PACING_NANOS = Duration.ofMillis(100).toNanos();
 
+  /**
+   * Git's processes take far longer to start than checkouts, so a stampede of them arrives over a
+   * longer time, and shares as few requests only at this interval. See journal/git-fetch.md.
+   */
+  private static final long DEFERRED_PACING_NANOS = Duration.ofMillis(20).toNanos();
+
   private static final int MAX_IN_FLIGHT_COUNT = 256;
 
   private record Batch(CompletableFuture<TipBundle> result, long startNanos) {}
@@ -53,15 +59,16 @@ public final class MainReader {
   private final ObjectCache objects;
 
   private final ReentrantLock lock = new ReentrantLock();
-  private final Condition requestEnded = lock.newCondition();
+  private final Condition delayChanged = lock.newCondition();
 
   /** The pending batches whose requests have started, by number. */
   private final NavigableMap<Long, Batch> started = new TreeMap<>();
 
   private @Nullable CompletableFuture<TipBundle> waiting;
+  private boolean isWaitingDeferrable;
   private long batchCount;
   private int inFlightCount;
-  private long lastStartNanos;
+  private long lastStartNanos = System.nanoTime() - MAX_PACING_NANOS;
   private final AtomicLong meanLatencyNanos = new AtomicLong();
   private volatile @Nullable ChangesetId upstreamLastKnown;
 
@@ -78,8 +85,10 @@ public final class MainReader {
   /**
    * Joins the batch whose request has not started yet. The objects of {@code request} that the
    * response brings are cached before the read completes.
+   *
+   * @param isDeferrable whether the reader accepts {@link #DEFERRED_PACING_NANOS}
    */
-  public CompletableFuture<TipBundle> startRead(MainRequest request) {
+  public CompletableFuture<TipBundle> startRead(MainRequest request, boolean isDeferrable) {
     lock.lock();
     try {
       for (MainRequest.Read read : request.reads()) {
@@ -88,11 +97,14 @@ public final class MainReader {
         }
       }
       if (waiting == null) {
-
+        isWaitingDeferrable = isDeferrable;
         CompletableFuture<TipBundle> batch = new CompletableFuture<>();
         waiting = batch;
         long number = batchCount++;
         Thread.startVirtualThread(() -> runBatch(number, batch));
+      } else if (isWaitingDeferrable && !isDeferrable) {
+        isWaitingDeferrable = false;
+        delayChanged.signal();
       }
       return waiting;
     } finally {
@@ -141,7 +153,7 @@ public final class MainReader {
   private TipBundle readBundle(MainRequest request) {
     TipBundle bundle = upstream.beginRequest().readMain(request);
     upstream.admitBundle(bundle.objects(), objects);
-    return TipBundle.of(bundle.tip());
+    return new TipBundle(bundle.tip(), List.of(), bundle.refVersion());
   }
 
   /** Waits until the batch may start, and returns its request. */
@@ -150,7 +162,7 @@ public final class MainReader {
     lock.lock();
     try {
       for (long nanos = computeDelayNanos(); nanos > 0; nanos = computeDelayNanos()) {
-        requestEnded.awaitNanos(nanos);
+        delayChanged.awaitNanos(nanos);
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
@@ -171,14 +183,14 @@ public final class MainReader {
     if (inFlightCount >= MAX_IN_FLIGHT_COUNT) {
       return Long.MAX_VALUE;
     }
-    if (started.isEmpty()) {
-      return 0;
+    long intervalNanos = isWaitingDeferrable ? DEFERRED_PACING_NANOS : 0;
+    if (!started.isEmpty()) {
+      long overdueNanos =
+          lastStartNanos - started.firstEntry().getValue().startNanos() - OVERDUE_NANOS;
+      intervalNanos =
+          Math.clamp(overdueNanos / 4, Math.max(intervalNanos, PACING_NANOS), MAX_PACING_NANOS);
     }
-    long overdueNanos =
-        lastStartNanos - started.firstEntry().getValue().startNanos() - OVERDUE_NANOS;
-    return lastStartNanos
-        + Math.clamp(overdueNanos / 4, PACING_NANOS, MAX_PACING_NANOS)
-        - System.nanoTime();
+    return lastStartNanos + intervalNanos - System.nanoTime();
   }
 
   /**
@@ -189,7 +201,7 @@ public final class MainReader {
     lock.lock();
     try {
       inFlightCount--;
-      requestEnded.signal();
+      delayChanged.signal();
       if (response == null) {
         started.remove(number);
       }

@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,9 @@ public final class CachedRefs {
   private final Upstream upstream;
   private final Semaphore requestPermits = new Semaphore(MAX_IN_FLIGHT_COUNT);
 
+  /** Set by a last page. Before that, a branch that has moved to a later page is missing. */
+  private final AtomicLong completeVersion = new AtomicLong();
+
   // Guarded by this. Invariant: no ref is missing whose version is at most the last key.
   private final NavigableMap<RefName, Ref> refsByName = new TreeMap<>();
   private final NavigableMap<Long, Ref> refsByVersion = new TreeMap<>();
@@ -40,7 +44,12 @@ public final class CachedRefs {
 
   public void addHandlers(ServiceRegistry registry) {
     registry.addHandler(RefService.FIND, (_, name) -> findRef(name));
-    registry.addHandler(RefService.LIST, (_, query) -> readCurrent(() -> listRefs(query)));
+    registry.addHandler(
+        RefService.LIST,
+        (_, query) ->
+            query.acceptsVersion(completeVersion.get())
+                ? listRefs(query)
+                : readCurrent(() -> listRefs(query)));
     registry.addHandler(
         RefService.LIST_CHANGES,
         (_, version) ->
@@ -60,7 +69,7 @@ public final class CachedRefs {
     return readCurrent(() -> Optional.ofNullable(refsByName.get(name)));
   }
 
-  private List<Ref> listRefs(RefService.Query query) {
+  private synchronized List<Ref> listRefs(RefService.Query query) {
     return (query.after() == null ? refsByName : refsByName.tailMap(query.after(), false))
         .values().stream()
             .filter(ref -> ref.name().toGitName().startsWith(query.prefix()))
@@ -93,10 +102,14 @@ public final class CachedRefs {
         nextRequestTime = Deadline.after(REQUEST_INTERVAL);
       }
       List<Ref> page;
+      long version;
       do {
-        page = RefService.LIST_CHANGES.call(upstream.beginRequest(), getVersion());
+        version = getVersion();
+        page = RefService.LIST_CHANGES.call(upstream.beginRequest(), version);
         addRefs(page);
       } while (page.size() == RefService.MAX_PAGE_SIZE);
+      completeVersion.accumulateAndGet(
+          page.isEmpty() ? version : page.getLast().version(), Math::max);
       return true;
     } finally {
       requestPermits.release();

@@ -117,12 +117,12 @@ class MainReaderTest {
             tips,
             new ObjectCache(new ClockMemory(1 << 20), null, 0, CachedObject::verify));
     List<Future<TipBundle>> reads =
-        new ArrayList<>(List.of(reader.startRead(MainRequest.TIP_ONLY)));
+        new ArrayList<>(List.of(reader.startRead(MainRequest.TIP_ONLY, false)));
     LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
 
     long startNanos = System.nanoTime();
     for (int index = 0; index < 200; index++) {
-      reads.add(reader.startRead(MainRequest.TIP_ONLY));
+      reads.add(reader.startRead(MainRequest.TIP_ONLY, false));
       LockSupport.parkNanos(2_000_000);
     }
 

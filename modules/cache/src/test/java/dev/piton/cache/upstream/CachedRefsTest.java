@@ -1,16 +1,20 @@
 package dev.piton.cache.upstream;
 
+import static dev.piton.cache.CacheFixtures.openHost;
+import static dev.piton.cache.CacheFixtures.openRegion;
 import static dev.piton.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.api.Caller;
 import dev.piton.api.FileEdit;
+import dev.piton.api.MainRequest;
 import dev.piton.api.Ref;
 import dev.piton.api.RefName;
 import dev.piton.api.RefService;
 import dev.piton.api.Repository;
 import dev.piton.api.ServiceCall;
 import dev.piton.api.ServiceRegistry;
+import dev.piton.cache.CacheRepository;
 import dev.piton.model.ChangesetId;
 import dev.piton.testing.InMemoryRepository;
 import java.lang.reflect.Proxy;
@@ -75,6 +79,50 @@ class CachedRefsTest {
     long requestCount = upstream.requestCount.sum();
     assertThat(RefService.readRef(client, tags.getLast().name())).isEqualTo(tags.getLast());
     assertThat(upstream.requestCount.sum()).isEqualTo(requestCount);
+  }
+
+  @Test
+  void versionInAReadOfMainReplacesTheRequestForRefs() {
+    try (CacheRepository region = openRegion(store);
+        CacheRepository host = openHost(region)) {
+      Ref first = createRef(RefName.ofTag("v1"));
+      assertThat(listRefsAsGit(host)).containsExactly(first);
+      long requestCount = host.getStatus().upstreamRequests();
+
+      assertThat(listRefsAsGit(host)).containsExactly(first);
+      assertThat(host.getStatus().upstreamRequests()).isEqualTo(requestCount + 1);
+
+      Ref second = createRef(RefName.ofTag("v2"));
+      assertThat(listRefsAsGit(host)).containsExactly(first, second);
+      assertThat(host.readMain(MainRequest.TIP_ONLY).refVersion()).isNull();
+    }
+  }
+
+  @Test
+  void versionOfAFullPageDoesNotCountAsReached() {
+    List<Ref> tags =
+        IntStream.rangeClosed(0, RefService.MAX_PAGE_SIZE)
+            .mapToObj(index -> createRef(RefName.ofTag("v%05d".formatted(index))))
+            .toList();
+    CompletableFuture<Void> firstGate = new CompletableFuture<>();
+    nextGate.set(firstGate);
+    CompletableFuture<List<Ref>> loading =
+        CompletableFuture.supplyAsync(
+            () -> RefService.listRefs(client, ""), Thread::startVirtualThread);
+    waitUntil(() -> nextGate.get() == null);
+    CompletableFuture<Void> secondGate = new CompletableFuture<>();
+    nextGate.set(secondGate);
+    firstGate.complete(null);
+    waitUntil(() -> nextGate.get() == null);
+
+    assertThat(RefService.listRefs(client, "", 1L)).isEqualTo(tags);
+    secondGate.complete(null);
+    loading.join();
+  }
+
+  private static List<Ref> listRefsAsGit(Repository cache) {
+    Long version = cache.readMain(MainRequest.ofGitListing(List.of())).refVersion();
+    return RefService.listRefs(cache, "", version);
   }
 
   private Ref createRef(RefName name) {

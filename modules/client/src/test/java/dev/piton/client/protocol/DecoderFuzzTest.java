@@ -121,7 +121,10 @@ class DecoderFuzzTest {
         MainRequest.ofChanges(id, List.of(values.createPath())),
         TipBundle.of(tip));
     checkRpc(
-        values, Rpc.READ_MAIN_BUNDLE, MainRequest.ofBlame(values.createPath()), TipBundle.of(tip));
+        values,
+        Rpc.READ_MAIN_BUNDLE,
+        MainRequest.ofGitListing(List.of(values.createPath())),
+        new TipBundle(tip, List.of(), sequence));
     Blame.HistoryPoint point = new Blame.HistoryPoint(id, sequence);
     checkRpc(
         values,

@@ -3,6 +3,7 @@ package dev.piton.remote.pack;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.model.FileMode;
+import dev.piton.model.Limits;
 import dev.piton.model.git.GitId;
 import dev.piton.model.git.GitType;
 import java.io.IOException;
@@ -18,7 +19,7 @@ import java.util.stream.IntStream;
  * The trees that a pack has with all their subtrees and without blobs. That is most of a blobless
  * clone, and needs no entry of a tree that the {@link TreeCache} has. Not thread-safe.
  */
-final class BloblessTrees {
+public final class BloblessTrees {
   private static final int MAX_MISS_COUNT = 4096;
 
   /** Gets one part of a tree, as {@link TreeCache} returns it. */
@@ -45,6 +46,24 @@ final class BloblessTrees {
     this.batches = batches;
     this.sentIds = sentIds;
     this.expandedIds = expandedIds;
+  }
+
+  /**
+   * Brings every tree under {@code root} into the cache, and returns their count. TOO_LARGE if the
+   * cache cannot hold them.
+   */
+  public static int cacheTrees(GitObjects objects, TreeRef root) {
+    TreeCache cache = objects.getTreeCache();
+    long startBytes = cache.getAppendedBytes();
+    GitIdSet ids = new GitIdSet();
+    BloblessTrees walk = new BloblessTrees(cache, new TreeBatches(objects, _ -> {}), ids, ids);
+    walk.addRoot(root);
+    walk.expandTrees(() -> {
+      Limits.checkLimit("walk size_bytes", walk.getHeapBytes(), objects.getMaxKeptBytes());
+      Limits.checkLimit(
+          "Git tree size_bytes", cache.getAppendedBytes() - startBytes, cache.getCapacityBytes());
+    });
+    return walk.trees.getSize();
   }
 
   void addRoot(TreeRef root) {

@@ -37,22 +37,69 @@ public final class TreeCache {
     bucketCount = Math.clamp(capacityBytes / BYTES_PER_SLOT / BUCKET_SLOT_COUNT, 1, 1 << 24);
   }
 
-  /** Returns the subtrees of {@code id} in the form of {@link TreeList}, or null. */
+  /**
+   * Returns the subtrees of {@code id} in the form of {@link TreeList}, or null. A record in the
+   * oldest quarter is appended again. Otherwise new trees would overwrite those that never change,
+   * and each one that a walk adds again would overwrite the next that it needs.
+   */
   byte @Nullable [] findSubtrees(GitId id) {
-    return findPart(id, false);
+    lock.lock();
+    try {
+      long position = findPosition(id);
+      if (position < 0) {
+        return null;
+      }
+      byte[] subtrees = readPart(position, false);
+      if (endPosition - position > getCapacityBytes() / 4 * 3) {
+        appendRecord(id, subtrees, readPart(position, true));
+      }
+      return subtrees;
+    } finally {
+      lock.unlock();
+    }
   }
 
   byte @Nullable [] findContent(GitId id) {
-    return findPart(id, true);
+    lock.lock();
+    try {
+      long position = findPosition(id);
+      return position < 0 ? null : readPart(position, true);
+    } finally {
+      lock.unlock();
+    }
   }
 
   void addTree(GitId id, byte[] subtrees, byte[] content) {
-    int sizeBytes = HEADER_BYTES + subtrees.length + content.length;
     lock.lock();
     try {
-      if (isDisabled || sizeBytes > chunkBytes || findPosition(id) >= 0) {
-        return;
+      if (findPosition(id) < 0) {
+        appendRecord(id, subtrees, content);
       }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Returns the size of all records that were ever appended. */
+  long getAppendedBytes() {
+    lock.lock();
+    try {
+      return endPosition;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  long getCapacityBytes() {
+    return (long) chunks.length * chunkBytes;
+  }
+
+  private void appendRecord(GitId id, byte[] subtrees, byte[] content) {
+    int sizeBytes = HEADER_BYTES + subtrees.length + content.length;
+    if (isDisabled || sizeBytes > chunkBytes) {
+      return;
+    }
+    try {
       long position = endPosition;
       if (position % chunkBytes + sizeBytes > chunkBytes) {
         position += chunkBytes - position % chunkBytes;
@@ -68,33 +115,22 @@ public final class TreeCache {
       id.writeTo(chunk);
       chunk.putInt(subtrees.length).putInt(content.length).put(subtrees).put(content);
       endPosition = position + sizeBytes;
-      index.putLong(findOldestSlot(index, id), getTag(id) | (position + 1));
+      index.putLong(findReplacedSlot(index, id), getTag(id) | (position + 1));
     } catch (OutOfMemoryError _) {
       // The JVM's limit of direct memory is reached. A full heap ends the process instead.
       isDisabled = true;
-    } finally {
-      lock.unlock();
     }
   }
 
-  private byte @Nullable [] findPart(GitId id, boolean isContent) {
-    lock.lock();
-    try {
-      long position = findPosition(id);
-      if (position < 0) {
-        return null;
-      }
-      ByteBuffer chunk = requireNonNull(chunks[getChunkIndex(position)]);
-      int offset = (int) (position % chunkBytes);
-      int subtreeBytes = chunk.getInt(offset + GitId.SIZE_BYTES);
-      byte[] part =
-          new byte
-              [isContent ? chunk.getInt(offset + GitId.SIZE_BYTES + Integer.BYTES) : subtreeBytes];
-      chunk.get(offset + HEADER_BYTES + (isContent ? subtreeBytes : 0), part);
-      return part;
-    } finally {
-      lock.unlock();
-    }
+  private byte[] readPart(long position, boolean isContent) {
+    ByteBuffer chunk = requireNonNull(chunks[getChunkIndex(position)]);
+    int offset = (int) (position % chunkBytes);
+    int subtreeBytes = chunk.getInt(offset + GitId.SIZE_BYTES);
+    byte[] part =
+        new byte
+            [isContent ? chunk.getInt(offset + GitId.SIZE_BYTES + Integer.BYTES) : subtreeBytes];
+    chunk.get(offset + HEADER_BYTES + (isContent ? subtreeBytes : 0), part);
+    return part;
   }
 
   /** Returns -1 unless the ring still has the record of {@code id}. */
@@ -103,7 +139,7 @@ public final class TreeCache {
       long value = index.getLong(getSlotOffset(id, slot));
       long position = (value & POSITION_MASK) - 1;
       if ((value & ~POSITION_MASK) == getTag(id)
-          && position >= Math.max(0, endPosition - (long) chunks.length * chunkBytes)) {
+          && position >= Math.max(0, endPosition - getCapacityBytes())) {
         ByteBuffer chunk = requireNonNull(chunks[getChunkIndex(position)]);
         int offset = (int) (position % chunkBytes);
         if (TreeList.readId(chunk, offset).equals(id)) {
@@ -114,11 +150,16 @@ public final class TreeCache {
     return -1;
   }
 
-  private int findOldestSlot(ByteBuffer slots, GitId id) {
+  /** Returns the slot with the tag of {@code id}, or else the oldest of its bucket. */
+  private int findReplacedSlot(ByteBuffer slots, GitId id) {
     int oldest = getSlotOffset(id, 0);
-    for (int slot = 1; slot < BUCKET_SLOT_COUNT; slot++) {
+    for (int slot = 0; slot < BUCKET_SLOT_COUNT; slot++) {
       int offset = getSlotOffset(id, slot);
-      if ((slots.getLong(offset) & POSITION_MASK) < (slots.getLong(oldest) & POSITION_MASK)) {
+      long value = slots.getLong(offset);
+      if ((value & ~POSITION_MASK) == getTag(id)) {
+        return offset;
+      }
+      if ((value & POSITION_MASK) < (slots.getLong(oldest) & POSITION_MASK)) {
         oldest = offset;
       }
     }

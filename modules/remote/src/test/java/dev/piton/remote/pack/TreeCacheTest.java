@@ -1,5 +1,6 @@
 package dev.piton.remote.pack;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.model.git.GitId;
@@ -8,6 +9,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -36,5 +39,29 @@ class TreeCacheTest {
     assertThat(cache.findContent(GitId.compute(GitType.TREE, contents.getFirst()))).isNull();
     assertThat(contents.subList(4950, 5000))
         .allMatch(content -> cache.findContent(GitId.compute(GitType.TREE, content)) != null);
+  }
+
+  @Test
+  void treesThatEachWalkReadsOutlastNewOnes() {
+    Random random = new Random(4);
+    TreeCache cache = new TreeCache(1 << 20);
+    List<GitId> stableIds = Stream.generate(() -> addTree(cache, random)).limit(500).toList();
+    for (int walk = 0; walk < 100; walk++) {
+      for (int count = 0; count < 50; count++) {
+        addTree(cache, random);
+      }
+      assertThat(stableIds).allMatch(id -> cache.findSubtrees(id) != null);
+    }
+    assertThat(stableIds)
+        .allMatch(
+            id -> GitId.compute(GitType.TREE, requireNonNull(cache.findContent(id))).equals(id));
+  }
+
+  private static GitId addTree(TreeCache cache, Random random) {
+    byte[] content = new byte[1000];
+    random.nextBytes(content);
+    GitId id = GitId.compute(GitType.TREE, content);
+    cache.addTree(id, new byte[0], content);
+    return id;
   }
 }

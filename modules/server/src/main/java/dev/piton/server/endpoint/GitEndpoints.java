@@ -5,7 +5,6 @@ import static dev.piton.server.admission.RequestClass.LAND;
 import static dev.piton.server.admission.RequestClass.READ;
 
 import dev.piton.api.Caller;
-import dev.piton.api.Repository;
 import dev.piton.api.RequestContext;
 import dev.piton.client.PitonClient;
 import dev.piton.model.Limits;
@@ -41,9 +40,9 @@ public final class GitEndpoints {
   private final @Nullable PitonClient upstream;
 
   /** {@code upstream} is null on a store. */
-  public GitEndpoints(Repository repository, @Nullable PitonClient upstream) {
+  public GitEndpoints(GitRemote remote, @Nullable PitonClient upstream) {
     this.upstream = upstream;
-    this.remote = new GitRemote(repository);
+    this.remote = remote;
   }
 
   public List<Route> getRoutes() {

@@ -57,6 +57,11 @@ public final class RefTable {
     return ref;
   }
 
+  /** Returns the version of the last change, or 0. */
+  public long readVersion() {
+    return readCounts().version;
+  }
+
   /** Streams every ref, in the order of the names. */
   public Stream<Ref> streamRefs() {
     return streamRange(KeyRange.ofPrefix(encodeName("")));

@@ -2,6 +2,8 @@ package dev.piton.sim.bench;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.piton.cluster.LocalCluster;
+import dev.piton.config.NodeConfig.Capacity;
 import dev.piton.config.Role;
 import dev.piton.io.FileOperations;
 import dev.piton.sim.bench.BenchmarkReport.Comparison;
@@ -24,7 +26,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Runs the same {@code git} against a warm region cache and against {@code git http-backend}. */
+/** Runs the same {@code git} against a region cache and against {@code git http-backend}. */
 public final class GitRemoteBenchmark {
   private static final int JOB_COUNT = 10;
   private static final int MAX_LARGE_SAMPLE_COUNT = 3;
@@ -107,12 +109,23 @@ public final class GitRemoteBenchmark {
       String region = cluster.getNode(Role.REGION).name();
       List<URI> upstreams = List.of(cluster.getNode(Role.STORE).tlsUrl());
       fixture.getCluster().updateConfig(region, config -> config.withUpstreams(upstreams));
-      fixture.getCluster().startNode(region, fixture.getLauncher());
-      cluster.waitUntilReady(Role.REGION);
-      cluster.waitUntilIdle(Role.STORE, Role.REGION);
+      restartRegion(cluster, false);
       progress.accept("Measuring git");
       return new GitRemoteBenchmark(options, origin, cluster).runMeasurements(backend);
     }
+  }
+
+  /** The new process has the tip on its disk, and has served no Git client. */
+  private static void restartRegion(CacheCluster cluster, boolean warmsGitTrees)
+      throws IOException, InterruptedException {
+    LocalCluster nodes = cluster.fixture.getCluster();
+    String region = cluster.getNode(Role.REGION).name();
+    nodes.stopNode(region);
+    nodes.updateConfig(
+        region, config -> config.withCapacity(new Capacity(null, null, null, warmsGitTrees)));
+    nodes.startNode(region, cluster.fixture.getLauncher());
+    cluster.waitUntilReady(Role.REGION);
+    cluster.waitUntilIdle(Role.STORE, Role.REGION);
   }
 
   private BenchmarkReport runMeasurements(HttpBackend backend)
@@ -129,12 +142,18 @@ public final class GitRemoteBenchmark {
     addComparisons("git_hint", hint, git);
     addComparisons("git_view", view, git);
     addComparisons("git_blobless", plain, git);
+    addComparisons("git_hint_first", runFirstSample(hint, false), git);
+    addComparisons("git_view_first", runFirstSample(view, false), git);
+    addComparisons("git_blobless_first", runFirstSample(plain, false), git);
+    addComparisons("git_blobless_first_warmed", runFirstSample(plain, true), git);
 
     if (countFiles() <= MAX_WHOLE_CLONE_FILE_COUNT) {
       Method whole = new Method("piton", WHOLE_CLONE, plain.url, node);
       Method gitWhole = new Method("git", WHOLE_CLONE, git.url, git.clock);
-      runSamples(List.of(whole, gitWhole), 1, largeCount);
+      Method first = runFirstSample(whole, false);
+      runSamples(List.of(whole, gitWhole), 0, largeCount);
       addComparisons("git_depth_1", whole, gitWhole);
+      addComparisons("git_depth_1_first", first, gitWhole);
     }
 
     Map<String, String> setup = new LinkedHashMap<>();
@@ -148,6 +167,15 @@ public final class GitRemoteBenchmark {
     List<String> command =
         List.of("bash", "-eo", "pipefail", "-c", "git ls-tree -r --name-only main | wc -l");
     return Long.parseLong(client.runCommand(origin.directory(), command).output().strip());
+  }
+
+  /** Returns a copy of {@code method} with the first clone of a restarted node. */
+  private Method runFirstSample(Method method, boolean warmsGitTrees)
+      throws IOException, InterruptedException {
+    restartRegion(cluster, warmsGitTrees);
+    Method first = new Method(method.name, method.script, method.url, method.clock);
+    runSamples(List.of(first), 0, 1);
+    return first;
   }
 
   /** The methods alternate. */
