@@ -4,14 +4,14 @@ import com.github.benmanes.caffeine.cache.AsyncLoadingCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.piton.api.Deadline;
 import dev.piton.api.FeedEvent;
+import dev.piton.api.UploadEvents;
 import dev.piton.model.PitonException;
-import dev.piton.model.StoredObject;
 import dev.piton.store.replication.AppliedTips;
 import dev.piton.store.replication.LogClient;
 import dev.piton.store.replication.StoreCounters;
 import dev.piton.store.storage.Storage;
 import java.time.Duration;
-import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 
@@ -24,7 +24,10 @@ final class Feed {
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(500);
   private static final long CACHE_BYTES = 32L << 20;
 
-  private record Range(long afterSequence, long throughSequence) {}
+  /**
+   * @param isCurrent whether its readers keep up, and so receive the recent uploads
+   */
+  private record Range(long afterSequence, long throughSequence, boolean isCurrent) {}
 
   private final AppliedTips tips;
   private final LogClient logClient;
@@ -42,27 +45,23 @@ final class Feed {
             .executor(Thread::startVirtualThread)
             .expireAfterWrite(Duration.ofSeconds(1))
             .maximumWeight(CACHE_BYTES)
-            .weigher((Range _, FeedEvent event) ->
-                countBytes(event.changesets()) + countBytes(event.objects()))
+            .weigher((Range _, FeedEvent event) -> event.estimateHeapBytes())
             .buildAsync(range ->
-                new FeedEventBuilder(storage)
+                new FeedEventBuilder(
+                        storage, id -> range.isCurrent() && tips.getUploads().isSent(id))
                     .buildEvent(range.afterSequence(), range.throughSequence()));
   }
 
   void streamFeed(long afterSequence, Consumer<FeedEvent> sink) {
     long sequence = Math.max(0, afterSequence);
-    sendHeartbeat(sink);
+    UploadEvents.Reader uploads = tips.getUploads().openReader();
+    sendEvent(FeedEvent.HEARTBEAT, sink);
     while (!Thread.currentThread().isInterrupted()) {
-      long tipSequence = tips.awaitTip(sequence, Deadline.after(HEARTBEAT_INTERVAL)).sequence();
-      if (tipSequence <= sequence) {
-        sendHeartbeat(sink);
-        continue;
-      }
-      Range range = selectRange(sequence, tipSequence);
-      FeedEvent event = getEvent(range);
-      sink.accept(event);
-      counters.feedObjects.add(event.changesets().size() + (long) event.objects().size());
-      sequence = range.throughSequence();
+      long tipSequence =
+          tips.awaitTip(sequence, uploads::hasEvent, Deadline.after(HEARTBEAT_INTERVAL)).sequence();
+      Range range = tipSequence > sequence ? selectRange(sequence, tipSequence) : null;
+      uploads.sendEvent(range == null ? null : getEvent(range), event -> sendEvent(event, sink));
+      sequence = range == null ? sequence : range.throughSequence();
     }
     throw PitonException.unavailable("the feed was interrupted");
   }
@@ -72,19 +71,23 @@ final class Feed {
    */
   private Range selectRange(long sequence, long tipSequence) {
     if (tipSequence - sequence > MAX_LAG_CHANGESET_COUNT) {
-      return new Range(tipSequence - MAX_EVENT_CHANGESET_COUNT, tipSequence);
+      return new Range(tipSequence - MAX_EVENT_CHANGESET_COUNT, tipSequence, false);
     }
-    long nextSequence =
-        Math.min(tips.findNextTipSequence(sequence).orElse(tipSequence), tipSequence);
+    OptionalLong recentSequence = tips.findNextTipSequence(sequence);
+    long nextSequence = Math.min(recentSequence.orElse(tipSequence), tipSequence);
     // An event always ends at a tip, since caches show its end. A cache skips what it omits.
-    return new Range(Math.max(sequence, nextSequence - MAX_EVENT_CHANGESET_COUNT), nextSequence);
+    return new Range(
+        Math.max(sequence, nextSequence - MAX_EVENT_CHANGESET_COUNT),
+        nextSequence,
+        recentSequence.isPresent());
   }
 
-  private void sendHeartbeat(Consumer<FeedEvent> sink) {
-    if (logClient.getLeaderId().isEmpty()) {
+  private void sendEvent(FeedEvent event, Consumer<FeedEvent> sink) {
+    if (event.equals(FeedEvent.HEARTBEAT) && logClient.getLeaderId().isEmpty()) {
       throw PitonException.unavailable("the store knows no leader, so its feed may be stale");
     }
-    sink.accept(FeedEvent.HEARTBEAT);
+    sink.accept(event);
+    counters.feedObjects.add(event.changesets().size() + (long) event.objects().size());
   }
 
   private FeedEvent getEvent(Range range) {
@@ -94,9 +97,5 @@ final class Feed {
       throw PitonException.unavailable(
           "cannot read the feed after sequence=" + range.afterSequence(), e);
     }
-  }
-
-  private static int countBytes(List<StoredObject> objects) {
-    return objects.stream().mapToInt(object -> object.encoded().length).sum();
   }
 }

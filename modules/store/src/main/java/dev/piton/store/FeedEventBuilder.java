@@ -20,6 +20,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * Builds one event, adding headers, file list pages, trees and blobs in that order while they fit.
@@ -33,12 +34,16 @@ final class FeedEventBuilder {
 
   private final Storage storage;
   private final ObjectTable table;
+  private final Predicate<ObjectId> isUploaded;
   private final Map<ObjectId, StoredObject> objects = new LinkedHashMap<>();
   private final Map<RepositoryPath, FileChange> lastChanges = new LinkedHashMap<>();
   private int pathCharacterCount;
   private long sizeBytes;
+  private boolean isWide;
 
-  FeedEventBuilder(Storage storage) {
+  /** A wide event leaves out the blobs and whole subtrees for which {@code isUploaded} holds. */
+  FeedEventBuilder(Storage storage, Predicate<ObjectId> isUploaded) {
+    this.isUploaded = isUploaded;
     this.storage = storage;
     this.table = storage.getObjects();
   }
@@ -49,6 +54,7 @@ final class FeedEventBuilder {
       headers.add(table.readObject(storage.getMain().readChangesetId(sequence)));
       sizeBytes += headers.getLast().encoded().length;
     }
+    isWide = FeedEvent.isWide(headers);
     List<Changeset> changesets = headers.stream().map(Changeset::decode).toList();
     changesets.forEach(this::addFiles);
     addTrees(changesets.getLast().root());
@@ -70,22 +76,32 @@ final class FeedEventBuilder {
   }
 
   private void addTrees(TreeId root) {
-    addObject(root);
+    if (!isSent(root)) {
+      addObject(root);
+    }
     Want walk = new Want.Walk(root, PathSelection.of(lastChanges.keySet()), Want.Depth.PATH);
     Walker walker = new Walker(List.of(walk), null, table::parseTree);
     for (ObjectId id = walker.getNextId(); id != null && hasCapacity(); id = walker.getNextId()) {
-      walker.accept(addObject(id));
+      if (isSent(id)) {
+        walker.skipStep();
+      } else {
+        walker.accept(addObject(id));
+      }
     }
   }
 
   private void addBlob(BlobRef blob) {
-    if (sizeBytes + blob.sizeBytes() > FeedEvent.TARGET_BYTES) {
+    if (sizeBytes + blob.sizeBytes() > FeedEvent.TARGET_BYTES || isSent(blob.id())) {
       return;
     }
     StoredObject first = addObject(blob.getFirstObject());
     if (blob.manifest() != null) {
       Manifest.decode(first).chunks().forEach(this::addObject);
     }
+  }
+
+  private boolean isSent(ObjectId id) {
+    return isWide && isUploaded.test(id);
   }
 
   private boolean hasCapacity() {

@@ -15,12 +15,14 @@ import dev.piton.api.Want;
 import dev.piton.model.Changeset;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.FileList;
+import dev.piton.model.FileListId;
 import dev.piton.model.ObjectId;
 import dev.piton.model.PathSelection;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -32,7 +34,11 @@ class StoreFeedTest extends ClusterTestBase {
    * tip.
    */
   private List<FeedEvent> readEvents(long afterSequence) {
-    long tipSequence = store.readMain().sequence();
+    return readEvents(afterSequence, () -> {});
+  }
+
+  /** As above. {@code onConnection} runs during the first heartbeat, and may advance the tip. */
+  private List<FeedEvent> readEvents(long afterSequence, Runnable onConnection) {
     List<FeedEvent> events = new ArrayList<>();
     assertFailsWith(
         ErrorCode.UNAVAILABLE,
@@ -41,9 +47,13 @@ class StoreFeedTest extends ClusterTestBase {
                 afterSequence,
                 event -> {
                   events.add(event);
-                  if (events.size() > 1
+                  if (events.size() == 1) {
+                    onConnection.run();
+                    store.readMain(); // Waits until the tip is published.
+                  } else if (!event.isUpload()
                       && (event.changesets().isEmpty()
-                          || decodeLast(event).getLandedSequence() == tipSequence)) {
+                          || decodeLast(event).getLandedSequence()
+                              == store.readMain().sequence())) {
                     Thread.currentThread().interrupt();
                   }
                 }));
@@ -77,6 +87,63 @@ class StoreFeedTest extends ClusterTestBase {
           .containsExactlyInAnyOrderElementsOf(expected);
     }
     assertThat(store.getStatus().feedObjectCount()).isEqualTo(10);
+  }
+
+  /** Writes {@code fileCount} files of 2 KB, each in a directory of its own. */
+  private void landScatteredFiles(int fileCount) {
+    Random random = new Random(fileCount);
+    landOnTip(
+        store,
+        IntStream.range(0, fileCount)
+            .mapToObj(index -> {
+              byte[] content = new byte[2000];
+              random.nextBytes(content);
+              RepositoryPath path = RepositoryPath.of("m" + index % 20 + "/d" + index + "/f");
+              return new FileEdit.Write(path, new FileEdit.Inline(content), null, null);
+            })
+            .toArray(FileEdit[]::new));
+  }
+
+  private List<ObjectId> listTipObjects() {
+    List<ObjectId> ids = new ArrayList<>();
+    store.fetch(
+        List.of(new Want.Walk(store.readMain().root(), PathSelection.ALL, Want.Depth.CONTENT)),
+        object -> ids.add(object.id()));
+    return ids;
+  }
+
+  private static List<ObjectId> listTreesAndBlobs(List<FeedEvent> events) {
+    return events.stream()
+        .flatMap(event -> event.objects().stream())
+        .map(StoredObject::id)
+        .filter(id -> !(id instanceof FileListId))
+        .toList();
+  }
+
+  @Test
+  void sendsEachObjectOfAWideLandOnceAndBeforeItsChangeset() {
+    List<FeedEvent> events = readEvents(0, () -> landScatteredFiles(3000));
+
+    assertThat(new HashSet<>(listTreesAndBlobs(events))).isEqualTo(new HashSet<>(listTipObjects()));
+    assertThat(listTreesAndBlobs(events)).doesNotHaveDuplicates();
+    assertThat(listTreesAndBlobs(List.of(events.getLast()))).hasSizeLessThan(100);
+  }
+
+  @Test
+  void narrowLandOvertakesItsUploadsAndIsComplete() {
+    List<FeedEvent> events = readEvents(0, () -> landScatteredFiles(200));
+
+    assertThat(events).hasSize(1);
+    assertThat(listTreesAndBlobs(events)).containsExactlyInAnyOrderElementsOf(listTipObjects());
+  }
+
+  @Test
+  void readerThatIsBehindGetsUploadedObjectsWithTheirChangeset() {
+    landScatteredFiles(300);
+    IntStream.range(0, 20).forEach(index -> landOnTip(store, writeText("f", "" + index)));
+
+    assertThat(listTreesAndBlobs(readEvents(0)))
+        .containsExactlyInAnyOrderElementsOf(listTipObjects());
   }
 
   @Test

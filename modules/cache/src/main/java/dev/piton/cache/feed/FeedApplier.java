@@ -8,6 +8,7 @@ import dev.piton.api.Tip;
 import dev.piton.cache.objects.ObjectCache;
 import dev.piton.cache.tip.TipTracker;
 import dev.piton.cache.upstream.Upstream;
+import dev.piton.model.BlobId;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.FileChange;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * so one slow or failed source delays no job. Thread-safe.
  */
 public final class FeedApplier {
-  /** Receives each applied event once, in order, under the monitor of the applier. */
+  /** Receives each applied event. Those with changesets arrive once, and in order. */
   @FunctionalInterface
   public interface Listener {
     void acceptEvent(long lastSequence, FeedEvent event);
@@ -91,11 +92,21 @@ public final class FeedApplier {
     }
   }
 
+  /** An upload is applied outside the monitor, so that it delays no other subscription. */
+  public void applyEvent(FeedSubscription subscription, FeedEvent event) {
+    if (event.isUpload()) {
+      admitObjects(event.objects());
+      listener.acceptEvent(requireNonNull(position).sequence(), event);
+    } else {
+      advancePosition(subscription, event);
+    }
+  }
+
   /**
    * Skipping a gap discards the recent history, so it waits until no connected subscription can
    * deliver the missing events.
    */
-  public synchronized void applyEvent(FeedSubscription subscription, FeedEvent event) {
+  private synchronized void advancePosition(FeedSubscription subscription, FeedEvent event) {
     Source source = sources.computeIfAbsent(subscription, _ -> new Source());
     if (event.changesets().isEmpty()) {
       applyHeartbeat(source);
@@ -202,6 +213,11 @@ public final class FeedApplier {
 
   private void admitObjects(List<StoredObject> received) {
     received.forEach(upstream::recordObject);
-    objects.admitObjects(received.stream().map(objects::verifyObject).toList());
+    // Each subscription delivers an upload. The disk's copy of a blob is verified already.
+    objects.admitObjects(
+        received.stream()
+            .filter(object -> !(object.id() instanceof BlobId && objects.hasObject(object.id())))
+            .map(objects::verifyObject)
+            .toList());
   }
 }

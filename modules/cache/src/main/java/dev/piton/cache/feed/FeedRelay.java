@@ -3,6 +3,7 @@ package dev.piton.cache.feed;
 import dev.piton.api.Deadline;
 import dev.piton.api.FeedEvent;
 import dev.piton.api.FeedSource;
+import dev.piton.api.UploadEvents;
 import dev.piton.model.PitonException;
 import java.time.Duration;
 import java.util.Map;
@@ -10,56 +11,62 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The last events of a central cache's feed, for the region caches that follow it. Thread-safe. */
 public final class FeedRelay implements FeedSource {
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(500);
-  private static final int OBJECT_OVERHEAD_BYTES = 120;
 
   private record Retained(FeedEvent event, long sizeBytes) {}
 
   private final long maxBytes;
+  private final UploadEvents uploads;
 
   /** By the sequence of the event's last changeset. */
   private final NavigableMap<Long, Retained> events = new TreeMap<>();
 
   private long sizeBytes;
 
+  /** It retains {@code maxBytes} of changesets, and twice that of uploads. */
   public FeedRelay(long maxBytes) {
     this.maxBytes = maxBytes;
+    uploads = new UploadEvents(2 * maxBytes);
   }
 
   public synchronized void publishEvent(long lastSequence, FeedEvent event) {
-    long eventBytes =
-        Stream.concat(event.changesets().stream(), event.objects().stream())
-            .mapToLong(object -> OBJECT_OVERHEAD_BYTES + object.encoded().length)
-            .sum();
+    notifyAll();
+    if (event.isUpload()) {
+      uploads.addEvent(event);
+      return;
+    }
+    long eventBytes = event.estimateHeapBytes();
     events.put(lastSequence, new Retained(event, eventBytes));
     sizeBytes += eventBytes;
     while (sizeBytes > maxBytes && events.size() > 1) {
       sizeBytes -= events.pollFirstEntry().getValue().sizeBytes();
     }
-    notifyAll();
   }
 
   /** A reader that is behind the oldest retained event skips to it. */
   @Override
   public void streamFeed(long afterSequence, Consumer<FeedEvent> sink) {
+    UploadEvents.Reader reader = uploads.openReader();
     sink.accept(FeedEvent.HEARTBEAT);
     long sequence = afterSequence;
     while (true) {
-      Map.Entry<Long, Retained> next = awaitEvent(sequence);
-      sink.accept(next == null ? FeedEvent.HEARTBEAT : next.getValue().event());
+      Map.Entry<Long, Retained> next = awaitEvent(sequence, reader);
+      reader.sendEvent(next == null ? null : next.getValue().event(), sink);
       sequence = next == null ? sequence : next.getKey();
     }
   }
 
-  private synchronized Map.@Nullable Entry<Long, Retained> awaitEvent(long afterSequence) {
+  private synchronized Map.@Nullable Entry<Long, Retained> awaitEvent(
+      long afterSequence, UploadEvents.Reader reader) {
     Deadline deadline = Deadline.after(HEARTBEAT_INTERVAL);
     try {
-      while (events.higherKey(afterSequence) == null && deadline.getRemainingNanos() > 0) {
+      while (events.higherKey(afterSequence) == null
+          && !reader.hasEvent()
+          && deadline.getRemainingNanos() > 0) {
         TimeUnit.NANOSECONDS.timedWait(this, deadline.getRemainingNanos());
       }
     } catch (InterruptedException e) {

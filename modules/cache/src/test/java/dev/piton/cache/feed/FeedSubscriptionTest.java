@@ -1,5 +1,6 @@
 package dev.piton.cache.feed;
 
+import static dev.piton.cache.CacheFixtures.MEMORY_BYTES;
 import static dev.piton.cache.CacheFixtures.createWalk;
 import static dev.piton.cache.CacheFixtures.fetchIds;
 import static dev.piton.cache.CacheFixtures.openRegion;
@@ -12,8 +13,12 @@ import dev.piton.api.FileEdit;
 import dev.piton.api.HistoryQuery;
 import dev.piton.api.Tip;
 import dev.piton.api.Want;
+import dev.piton.cache.CacheOptions;
 import dev.piton.cache.CacheRepository;
+import dev.piton.cache.SharedCache;
+import dev.piton.model.ObjectKind;
 import dev.piton.model.RepositoryPath;
+import dev.piton.model.StoredObject;
 import dev.piton.testing.InMemoryRepository;
 import java.time.Duration;
 import java.util.List;
@@ -28,6 +33,8 @@ import org.junit.jupiter.api.Test;
 class FeedSubscriptionTest {
   private static final int LAND_COUNT = 60;
   private static final RepositoryPath FILE = RepositoryPath.of("src/hot.txt");
+  private static final FeedEvent UPLOAD =
+      new FeedEvent(List.of(), List.of(StoredObject.create(ObjectKind.BLOB, new byte[] {1})));
 
   /** Each permit lets one event with changesets through. */
   private final Semaphore firstPermits = new Semaphore(0);
@@ -95,6 +102,41 @@ class FeedSubscriptionTest {
       assertThat(region.readRecentTip().sequence()).isEqualTo(2);
       feeds.deliverEvent(0, events.get(4));
       assertThat(region.readRecentTip().sequence()).isEqualTo(5);
+    }
+  }
+
+  @Test
+  void uploadIsCachedAndIsNoHeartbeat() {
+    ScriptedFeeds feeds = new ScriptedFeeds();
+    try (SharedCache region =
+        SharedCache.openRegion(feeds, feeds, CacheOptions.ofMemory(MEMORY_BYTES))) {
+      feeds.deliverEvent(0, FeedEvent.HEARTBEAT);
+      feeds.landEvent();
+      region.readMain();
+
+      // Two heartbeats would skip to the tip that the read of main has shown.
+      for (int index = 0; index < 3; index++) {
+        feeds.deliverEvent(0, UPLOAD);
+      }
+
+      assertThat(region.getStatus().feedLag()).isEqualTo(1);
+      assertThat(region.getObjects().hasObject(UPLOAD.objects().getFirst().id())).isTrue();
+    }
+  }
+
+  @Test
+  void centralCacheRelaysAnUpload() {
+    ScriptedFeeds feeds = new ScriptedFeeds();
+    CacheOptions options = CacheOptions.ofMemory(MEMORY_BYTES);
+    try (SharedCache central = SharedCache.openCentral(feeds, feeds, options);
+        SharedCache region = SharedCache.openRegion(central, central.getFeedSource(), options)) {
+      // A region cache receives only the uploads that follow its subscription.
+      waitUntil(() -> {
+        feeds.sinks.forEach(sink -> sink.accept(UPLOAD));
+        return region.getObjects().hasObject(UPLOAD.objects().getFirst().id());
+      });
+
+      assertThat(region.readRecentTip().sequence()).isZero();
     }
   }
 

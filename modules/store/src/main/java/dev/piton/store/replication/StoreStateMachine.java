@@ -17,6 +17,7 @@ import dev.piton.store.entry.DraftCommand;
 import dev.piton.store.entry.EntryTypes;
 import dev.piton.store.entry.Outcome;
 import dev.piton.store.entry.StoreCommand;
+import dev.piton.store.entry.UploadCommand;
 import dev.piton.store.storage.CheckpointFiles;
 import dev.piton.store.storage.DatabaseMerge;
 import dev.piton.store.storage.ObjectExchange;
@@ -240,6 +241,9 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
     buffer.writeRecords();
     if (context.isSummaryChanged()) {
       summary = readSummary();
+    }
+    if (outcome == Outcome.APPLIED && command instanceof UploadCommand upload) {
+      tips.publishUpload(upload.objects());
     }
     proposal.getOutcome().complete(outcome);
   }
