@@ -41,6 +41,7 @@ class MembershipTest {
   @Test
   void transfersLeadership() throws Exception {
     try (var cluster = new RaftTestCluster(directory, 3)) {
+      cluster.electionTimeout = RaftTestCluster.STABLE_LEADER_TIMEOUT;
       RaftTestNode first = cluster.startAll();
       RaftTestNode second = cluster.listOthers(first).getLast();
       cluster.commitValue("value");
@@ -74,6 +75,7 @@ class MembershipTest {
   @Test
   void refusesVoterOfAReleaseBeforeTheClusterVersion() throws Exception {
     try (var cluster = new RaftTestCluster(directory, 3)) {
+      cluster.electionTimeout = RaftTestCluster.STABLE_LEADER_TIMEOUT;
       RaftTestNode leader = cluster.startAll();
       leader.machine.minPeerRelease = ReplicatedLog.CURRENT_RELEASE + 1;
 

@@ -33,6 +33,10 @@ import java.util.stream.Stream;
 /** Replicas in this process, with real disks and TLS, connected through one {@link Link} a pair. */
 public final class RaftTestCluster implements AutoCloseable {
   static final Duration ELECTION_TIMEOUT = Duration.ofMillis(300);
+
+  /** For a test that needs its leader to stay, which a saturated machine would otherwise depose. */
+  static final Duration STABLE_LEADER_TIMEOUT = Duration.ofSeconds(3);
+
   private static final Duration TIMEOUT = Duration.ofSeconds(40);
 
   final List<RaftTestNode> nodes = new ArrayList<>();

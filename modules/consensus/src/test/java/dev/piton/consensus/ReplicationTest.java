@@ -30,6 +30,7 @@ class ReplicationTest {
   void appliesPipelinedProposalsInOrderAndKeepsThemAcrossFullRestart(int voterCount)
       throws Exception {
     try (var cluster = new RaftTestCluster(directory, voterCount)) {
+      cluster.electionTimeout = RaftTestCluster.STABLE_LEADER_TIMEOUT;
       RaftTestNode leader = cluster.startAll();
       List<String> expected = IntStream.range(0, 2000).mapToObj(i -> "value-" + i).toList();
       var proposals = expected.stream().map(leader::proposeValue).toList();
@@ -60,6 +61,7 @@ class ReplicationTest {
   @Test
   void reportsDefiniteFailuresAndKeepsAttachmentsLocal() throws Exception {
     try (var cluster = new RaftTestCluster(directory, 3)) {
+      cluster.electionTimeout = RaftTestCluster.STABLE_LEADER_TIMEOUT;
       RaftTestNode leader = cluster.startAll();
       RaftTestNode follower = cluster.listOthers(leader).getFirst();
       long term = leader.machine.leaderTerm;
