@@ -38,7 +38,8 @@ record ReceivePack(GitObjects objects, PushedStack.BaseFinder bases, Caller call
           " ",
           REPORT_STATUS,
           SIDE_BAND,
-          "ofs-delta no-thin",
+          // Without delete-refs, Git refuses a deletion itself, and prints no reason.
+          "delete-refs ofs-delta no-thin",
           GitRemote.OBJECT_FORMAT,
           GitRemote.AGENT);
 

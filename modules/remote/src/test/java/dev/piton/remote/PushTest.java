@@ -315,6 +315,9 @@ class PushTest extends RemoteFixture {
     assertRefused("HEAD:refs/heads/topic", "only at a commit that has landed");
     assertRefused("HEAD:refs/tags/v1", "only at a commit that has landed");
     assertRefused("HEAD:refs/notes/topic", "other refs are tags");
+    runGit("-C a tag v0 origin/main");
+    push("v0");
+    assertRefused(":v0", "a ref cannot be deleted");
     assertRefused("HEAD^{tree}:refs/for/main", "not a commit of main");
     String merge = runGit("-C a commit-tree -m Merge -p HEAD -p HEAD~2 HEAD~^{tree}");
     assertRefused(merge + ":refs/for/main", "is a merge");
