@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -92,6 +93,7 @@ final class BucketFixture {
       TestNode store = cluster.findLeader();
       HttpApi api = cluster.getApi(store);
       Path scratch = Files.createDirectory(cluster.allocatePath());
+      replaceLogWithCheckpoint(cluster, store, directory.resolve("bucket"));
       runScript(api, scratch, HISTORY_SCRIPT, directory, cluster.getDirectory());
       RecordedResponses responses = recordResponses(api);
       Files.writeString(directory.resolve("git-refs"), listGitRefs(api, scratch));
@@ -116,13 +118,39 @@ final class BucketFixture {
     FileOperations.deleteRecursively(directory.resolve("data/audit"));
   }
 
+  /** A new leader checks the bucket's log, and uploads a checkpoint if it is damaged. */
+  private static void replaceLogWithCheckpoint(TestCluster cluster, TestNode store, Path bucket)
+      throws IOException {
+    Polling.waitUntil("a segment in the bucket", () -> !listObjects(bucket, "log").isEmpty());
+    cluster.stopNode(store, Signal.KILL);
+    List<Path> segments = listObjects(bucket, "log");
+    for (Path segment : segments) {
+      Files.writeString(segment, "damaged");
+    }
+    cluster.startNode(store);
+    Polling.waitUntil(
+        "a checkpoint in the bucket", () -> !listObjects(bucket, "checkpoints").isEmpty());
+    for (Path segment : segments) {
+      Files.delete(segment);
+    }
+  }
+
+  private static List<Path> listObjects(Path bucket, String kind) throws IOException {
+    try (Stream<Path> paths = Files.walk(bucket)) {
+      return paths
+          .filter(Files::isRegularFile)
+          .filter(path -> bucket.relativize(path).toString().contains("/" + kind + "/"))
+          .toList();
+    }
+  }
+
   private static RecordedResponses recordResponses(HttpApi api) {
     RecordedResponses responses = new RecordedResponses("");
     responses.recordJson(api, "/v1/refs");
     for (String revision : List.of("main", "branch:release", "branch:released")) {
       for (JsonNode changeset : api.getJson("/v1/log?rev=" + revision).get("changesets")) {
         String id = changeset.get("changeset").asString();
-        recordChangeset(api, responses, id);
+        responses.recordShow(api, "/v1/show?rev=" + id);
         if (!changeset.get("message").asString().startsWith("Leak")) {
           responses.recordContent(api, "/v1/file?path=text&rev=" + id);
         }
@@ -132,20 +160,9 @@ final class BucketFixture {
       responses.recordJson(api, "/v1/drafts?state=" + state);
       api.getJson("/v1/drafts?state=" + state)
           .findValuesAsString("changeset")
-          .forEach(id -> recordChangeset(api, responses, id));
+          .forEach(id -> responses.recordShow(api, "/v1/show?rev=" + id));
     }
     return responses;
-  }
-
-  private static void recordChangeset(HttpApi api, RecordedResponses responses, String id) {
-    waitForGitId(api, id);
-    responses.recordJson(api, "/v1/show?rev=" + id);
-  }
-
-  private static void waitForGitId(HttpApi api, String revision) {
-    Polling.waitUntil(
-        "the Git id of " + revision,
-        () -> api.getJson("/v1/show?rev=" + revision).get("git_id").isString());
   }
 
   private static String listGitRefs(HttpApi api, Path scratch) {
@@ -161,8 +178,6 @@ final class BucketFixture {
 
   /** Changes the repository and the workspace. */
   static void assertServed(Path directory, HttpApi api) throws IOException {
-    List.of("main", "branch:release", "branch:released")
-        .forEach(revision -> waitForGitId(api, revision));
     RecordedResponses.readFrom(directory.resolve("responses.json")).assertRepeatedBy(api);
     assertThat(api.sendRequest("GET", "/v1/file?path=text&rev=4", new byte[0]).statusCode())
         .isEqualTo(410);
@@ -180,7 +195,7 @@ final class BucketFixture {
         piton unredact %s
         git clone -q --bare "$PITON_URL/git/repo.git" clone.git
         git -C clone.git fsck --full
-        cd workspace; piton status; piton land
+        cd workspace; piton land
         """
             .formatted(SECRET_BLOB));
     assertThat(api.getJson("/v1/show?rev=branch:release").get("message").asString())

@@ -184,7 +184,7 @@ final class FormatFixture {
 
   private static void recordChangeset(HttpApi api, RecordedResponses responses, String id) {
     responses.recordContent(api, "/v1/changesets/" + id);
-    responses.recordJson(api, "/v1/show?limit=1000&rev=" + id);
+    responses.recordShow(api, "/v1/show?limit=1000&rev=" + id);
   }
 
   private static String uploadBlob(HttpApi api, String text) {

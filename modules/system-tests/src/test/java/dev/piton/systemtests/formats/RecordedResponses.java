@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.model.Digest;
 import dev.piton.systemtests.harness.HttpApi;
+import dev.piton.systemtests.harness.Polling;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -38,6 +40,11 @@ record RecordedResponses(String topDraft, List<Exchange> exchanges) {
     exchanges.add(new Exchange(target, null, api.getJson(target)));
   }
 
+  /** {@code target} is of {@code /v1/show}, for a changeset or a listed draft. */
+  void recordShow(HttpApi api, String target) {
+    exchanges.add(new Exchange(target, null, waitForCompleteShow(api, target)));
+  }
+
   void recordContent(HttpApi api, String target) {
     exchanges.add(new Exchange(target, null, hashContent(api, target)));
   }
@@ -53,11 +60,24 @@ record RecordedResponses(String topDraft, List<Exchange> exchanges) {
       JsonNode actual;
       if (exchange.body() != null) {
         actual = api.postJson(target, exchange.body());
+      } else if (exchange.response().has("git_id")) {
+        actual = waitForCompleteShow(api, target);
       } else {
         actual = exchange.response().isString() ? hashContent(api, target) : api.getJson(target);
       }
       assertIncludes(actual, exchange.response(), target);
     }
+  }
+
+  /** The API gives null for a Git id or a draft's state whose lookup exceeds its timeout. */
+  static JsonNode waitForCompleteShow(HttpApi api, String target) {
+    return Polling.waitForValue(
+        "git_id, and sequence or state, in target=" + target,
+        Polling.DEFAULT_TIMEOUT,
+        () ->
+            Optional.of(api.getJson(target))
+                .filter(show -> show.hasNonNull("git_id"))
+                .filter(show -> show.hasNonNull("sequence") || show.hasNonNull("state")));
   }
 
   private static JsonNode hashContent(HttpApi api, String target) {

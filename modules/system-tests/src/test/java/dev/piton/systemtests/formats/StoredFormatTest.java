@@ -162,30 +162,35 @@ class StoredFormatTest {
       FormatFixture.extractArchive(fixture, root);
       Path sealed = root.resolve("sealed");
       Path bucketFile = BucketFixture.writeBucketFile(sealed);
-      Path clusterDirectory = sealed.resolve("cluster");
-      switch (source) {
-        case "backup" ->
-            createCommand("restore", sealed.resolve("backup"), "--cluster", clusterDirectory)
-                .runSuccessfully();
-        case "bucket" ->
-            createCommand("restore", "--bucket", bucketFile, "--cluster", clusterDirectory)
-                .runSuccessfully();
-        default -> {
-          if (source.equals("log")) {
-            FileOperations.deleteRecursively(sealed.resolve("data/store/database"));
-          }
-          var _ = createClusterWithData(sealed.resolve("data"));
-        }
-      }
-      LocalCluster cluster = LocalCluster.open(clusterDirectory);
+      LocalCluster cluster =
+          switch (source) {
+            case "backup" -> restoreStore(sealed, sealed.resolve("backup"));
+            case "bucket" -> restoreStore(sealed, "--bucket=" + bucketFile);
+            default -> {
+              if (source.equals("log")) {
+                FileOperations.deleteRecursively(sealed.resolve("data/store/database"));
+              }
+              yield createClusterWithData(sealed.resolve("data"));
+            }
+          };
       try {
-        createCommand("cluster", "up", clusterDirectory, "--bucket", bucketFile).runSuccessfully();
+        createCommand("cluster", "up", sealed.resolve("cluster"), "--bucket", bucketFile)
+            .runSuccessfully();
         BucketFixture.assertServed(
             sealed, new HttpApi(cluster.getNode("store-0").url().toString(), cluster.getToken()));
       } finally {
-        LocalCluster.open(clusterDirectory).kill();
+        cluster.kill();
       }
     }
+  }
+
+  /** Returns a stopped cluster of one store, in {@code parent/cluster}. */
+  private LocalCluster restoreStore(Path parent, Object source) throws IOException {
+    LocalCluster cluster =
+        LocalCluster.create(parent.resolve("cluster"), ClusterShape.of(1, 0, 0, 1, 0), _ -> {});
+    createCommand("restore", source, "--config", cluster.getNode("store-0").configFile())
+        .runSuccessfully();
+    return cluster;
   }
 
   /**
@@ -230,8 +235,9 @@ class StoredFormatTest {
       cluster.start(Distribution.createLauncher());
       HttpApi api = new HttpApi(cluster.getNode("store-0").url().toString(), cluster.getToken());
       responses.assertRepeatedBy(api);
-      JsonNode imported = api.getJson("/v1/show?rev=2");
-      assertThat(api.getJson("/v1/show?rev=git:" + imported.get("git_commit").asString()))
+      JsonNode imported = RecordedResponses.waitForCompleteShow(api, "/v1/show?rev=2");
+      String commit = imported.get("git_commit").asString();
+      assertThat(RecordedResponses.waitForCompleteShow(api, "/v1/show?rev=git:" + commit))
           .isEqualTo(imported);
 
       JsonNode stores =
