@@ -72,12 +72,16 @@ record RecordedResponses(String topDraft, List<Exchange> exchanges) {
   /** The API gives null for a Git id or a draft's state whose lookup exceeds its timeout. */
   static JsonNode waitForCompleteShow(HttpApi api, String target) {
     return Polling.waitForValue(
-        "git_id, and sequence or state, in target=" + target,
+        "git_id and a draft's state in target=" + target,
         Polling.DEFAULT_TIMEOUT,
         () ->
             Optional.of(api.getJson(target))
                 .filter(show -> show.hasNonNull("git_id"))
-                .filter(show -> show.hasNonNull("sequence") || show.hasNonNull("state")));
+                .filter(show -> hasLanded(show) || show.hasNonNull("state")));
+  }
+
+  private static boolean hasLanded(JsonNode show) {
+    return show.hasNonNull("sequence") || show.get("on_branch").asBoolean();
   }
 
   private static JsonNode hashContent(HttpApi api, String target) {
