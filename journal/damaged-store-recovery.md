@@ -82,4 +82,7 @@ and footers of tables, a blob file and the log. Each was opened in one JVM, in a
 of the log. Closing the log after the failure would have left the threads that had started by then, and the read could also fail while the log loaded a snapshot.
 `RaftClusterTest` damages each table in turn, and fails with that read.
 
+Afterwards none of 1,145 such starts left the log locked or failed otherwise: 110 on the blame tables, and 1,035 on a state with packs and a snapshot. Of 77 starts of a real process beside two peers,
+each with three random bytes flipped, none exited. One was still loading its snapshot at the script's limit of 40 s, on a saturated machine, and took 9 s when repeated.
+
 Wrong guesses: RocksDB's unchecksummed footers, `CURRENT` as invalid UTF-8, a port taken while the store was down, and the minimum interval between two recoveries.
