@@ -2,6 +2,7 @@ package dev.piton.cache;
 
 import dev.piton.api.Deadline;
 import dev.piton.api.FeedSource;
+import dev.piton.api.JobScheduler;
 import dev.piton.api.MainRequest;
 import dev.piton.api.Repository;
 import dev.piton.api.Tip;
@@ -26,6 +27,9 @@ import java.util.function.Function;
  * main ask the region for the objects that its jobs need next. Thread-safe.
  */
 public final class HostCache extends CacheRepository {
+  /** The content of about six small checkouts. */
+  private static final int MAX_DECODED_BYTES = 16 << 20;
+
   private final DecodedBlobs decodedBlobs;
   private final TipPoller poller;
 
@@ -41,13 +45,14 @@ public final class HostCache extends CacheRepository {
 
   /** Makes no request. Closing the cache does not close {@code upstream}. */
   public static HostCache open(Repository upstream, CacheOptions options) {
-    DecodedBlobs decodedBlobs = new DecodedBlobs();
+    DecodedBlobs decodedBlobs =
+ new DecodedBlobs((int) Math.min(MAX_DECODED_BYTES, options.memoryBytes() / 2));
     return create(upstream, options, decodedBlobs, decodedBlobs::verifyObject);
   }
 
   /** Opens one of many caches in this process, which share {@code pool}. */
   public static HostCache open(Repository upstream, CacheOptions options, SharedObjectPool pool) {
-    return create(upstream, options, new DecodedBlobs(), pool::verifyObject);
+    return create(upstream, options, new DecodedBlobs(0), pool::verifyObject);
   }
 
   private static HostCache create(
@@ -94,17 +99,20 @@ public final class HostCache extends CacheRepository {
 
   @Override
   public byte[] decodeContent(StoredObject object) {
-    byte[] content = decodedBlobs.takeContent(object.id());
-    return content != null ? content : super.decodeContent(object);
+    byte[] content = new byte[object.getSizeBytes()];
+    decodeContent(object, content, 0);
+    return content;
   }
 
   @Override
   public void decodeContent(StoredObject object, byte[] output, int offset) {
-    byte[] content = decodedBlobs.takeContent(object.id());
-    if (content != null) {
-      ObjectCache.copyContent(object, content, output, offset);
-    } else {
+    if (!decodedBlobs.tryCopyContent(object, output, offset)) {
       super.decodeContent(object, output, offset);
+      JobScheduler.Job job = JobScheduler.findCurrentJob();
+      // A large job would only evict the others' content.
+      if (job != null && job.isSmall()) {
+        decodedBlobs.addContent(object, output, offset);
+      }
     }
   }
 
