@@ -46,7 +46,7 @@ public final class HostCache extends CacheRepository {
   /** Makes no request. Closing the cache does not close {@code upstream}. */
   public static HostCache open(Repository upstream, CacheOptions options) {
     DecodedBlobs decodedBlobs =
- new DecodedBlobs((int) Math.min(MAX_DECODED_BYTES, options.memoryBytes() / 2));
+        new DecodedBlobs((int) Math.min(MAX_DECODED_BYTES, options.memoryBytes() / 2));
     return create(upstream, options, decodedBlobs, decodedBlobs::verifyObject);
   }
 

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
@@ -130,6 +131,43 @@ class LargeReuseTest extends WorkspaceFixture {
       case 4 -> TestFiles.writeFile(root, getPath(2 + random.nextInt(100)), "edited");
       default -> {}
     }
+  }
+
+  @Test
+  void newSpareHasEveryFileOfTheResult() throws IOException {
+    files.keySet().removeIf(path -> path.startsWith("t2/m3/"));
+    files.put("t2/added/file", "file:added");
+    landScatteredEdits("first");
+
+    checkOutMain(false, SystemCalls.getNative());
+
+    assertThat(readFiles().equals(files)).isTrue();
+    assertThat(TestFiles.readFiles(findSpare()).equals(files)).isTrue();
+    assertThat(findSpare().resolve("t2/m3")).doesNotExist();
+    assertThat(listChanges()).isEmpty();
+  }
+
+  @Test
+  void editAfterThePlanIsNotLinkedIntoANewSpare() throws IOException {
+    landScatteredEdits("first");
+    AtomicBoolean isEdited = new AtomicBoolean();
+
+    checkOutMain(
+        false,
+        observeCalls(call -> {
+          try {
+            // The staging container appears between the plan and the scan for the spare.
+            if (call == Call.MKDIRAT && listNames(parent).size() > 1 && !isEdited.getAndSet(true)) {
+              writeFile(getPath(104), "edited");
+            }
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        }));
+
+    assertThat(isEdited).isTrue();
+    assertThat(readFiles().equals(files)).isTrue();
+    assertThat(TestFiles.readFiles(findSpare()).equals(files)).isTrue();
   }
 
   @Test

@@ -20,7 +20,9 @@ public final class DecodedBlobs {
   private final ByteBuffer ring;
   private final long[] slots;
 
-  /** Counts all bytes that the ring has passed. It starts after one lap, so an empty slot is stale. */
+  /**
+   * Counts all bytes that the ring has passed. It starts after one lap, so an empty slot is stale.
+   */
   private long endPosition;
 
   public DecodedBlobs(int capacityBytes) {

@@ -71,7 +71,8 @@ class DecodedBlobsTest {
     StoredObject object = createBlob(100);
     blobs.verifyObject(object);
 
-    assertThat(findContent(blobs, new StoredObject(object.id(), createBlob(99).encoded()))).isNull();
+    assertThat(findContent(blobs, new StoredObject(object.id(), createBlob(99).encoded())))
+        .isNull();
   }
 
   @Test

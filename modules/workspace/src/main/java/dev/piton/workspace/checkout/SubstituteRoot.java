@@ -21,8 +21,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedSet;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
@@ -76,16 +75,21 @@ final class SubstituteRoot {
 
   /**
    * The caller removes a substitute that ends as a {@link DisplacedTree}. {@code area} may be a
-   * spare, whose access is known to be the workspace's if it {@code isStamped}. {@code relinked}
-   * receives the kept files that a spare lacked.
+   * spare, whose directories need no check if it {@code hasSameAccess} as the workspace. An empty
+   * one gets {@code linked}, and {@code relinked} receives the kept files that any other lacked.
    */
   boolean tryPublishChanges(
-      StagingArea area, String name, ReusePlan plan, boolean isStamped, EntrySpool relinked) {
+      StagingArea area,
+      String name,
+      ReusePlan plan,
+      EntrySpool linked,
+      boolean hasSameAccess,
+      EntrySpool relinked) {
     return tryPublish(
         area,
         name,
         (substitute, metadata) -> {
-          if (!linkChanges(substitute, metadata, plan, isStamped, relinked)) {
+          if (!linkChanges(substitute, metadata, plan, linked, hasSameAccess, relinked)) {
             return false;
           } else if (area.keepsSpare()) {
             DisplacedTree.deferList(metadata);
@@ -138,6 +142,7 @@ final class SubstituteRoot {
     try (Directory intent = transaction.getStaging().openDirectory(Layout.METADATA);
         IndexReader index = IndexReader.openCurrent(intent)) {
       scanAndReserveMemory(
+          workspace,
           transaction.getStaging(),
           index.iterateEntries(),
           file -> {
@@ -151,8 +156,11 @@ final class SubstituteRoot {
   }
 
   /** A host must fail before the publication, after which it lists the same directories. */
-  private void scanAndReserveMemory(
-      Directory root, Iterator<IndexEntry> entries, Consumer<TreeListing.Tracked> listener) {
+  static void scanAndReserveMemory(
+      LockedWorkspace workspace,
+      Directory root,
+      Iterator<IndexEntry> entries,
+      Consumer<TreeListing.Tracked> listener) {
     try (var _ = MemoryCharge.openScope()) {
       MemoryCharge.holdTransientBytes(
           2
@@ -171,22 +179,23 @@ final class SubstituteRoot {
       Directory substitute,
       Directory metadata,
       ReusePlan plan,
-      boolean isStamped,
+      EntrySpool linked,
+      boolean hasSameAccess,
       EntrySpool relinked) {
     Directory root = workspace.getRoot();
-    if (!isStamped
+    if (!hasSameAccess
         && !matchesEveryAccess(
             root, plan.directories, metadata.readAccess()::equalsExceptPermissions)) {
       return false;
     }
     if (substitute.listNames().size() == 1) {
-      FileLinks.linkFiles(root, substitute, plan.linked);
+      FileLinks.linkFiles(root, substitute, linked);
     } else {
       SpareRoot.removeStaleFiles(substitute, workspace, plan, relinked);
       FileLinks.linkFiles(root, substitute, relinked);
     }
     FileLinks.linkFiles(transaction.getStaging(), substitute, plan.incoming);
-    return isStamped || tryCopyPermissions(substitute, plan.directories);
+    return hasSameAccess || tryCopyPermissions(substitute, plan.directories);
   }
 
   /** {@code plan} lists every file. */
@@ -215,16 +224,14 @@ final class SubstituteRoot {
   }
 
   private static boolean matchesEveryBatch(
-      Iterable<IndexEntry> entries, Predicate<SortedSet<RepositoryPath>> predicate) {
+      Iterable<IndexEntry> entries, Predicate<List<RepositoryPath>> predicate) {
     AtomicBoolean isMatch = new AtomicBoolean(true);
     EntrySpool.forEachBatch(
         entries,
         batch -> {
           try (var _ = MemoryCharge.openScope()) {
             isMatch.set(
-                isMatch.get()
-                    && predicate.test(
-                        new TreeSet<>(batch.stream().map(IndexEntry::path).toList())));
+                isMatch.get() && predicate.test(batch.stream().map(IndexEntry::path).toList()));
           }
         });
     return isMatch.get();
@@ -237,7 +244,7 @@ final class SubstituteRoot {
           Map<RepositoryPath, DirectoryAccess> originals =
               DirectoryAccess.readAll(workspace.getRoot(), paths);
           try (DirectoryCursor cursor = new DirectoryCursor(substitute)) {
-            for (var copy : DirectoryAccess.readAll(substitute, paths).entrySet()) {
+            for (var copy : new TreeMap<>(DirectoryAccess.readAll(substitute, paths)).entrySet()) {
               DirectoryAccess expected = originals.getOrDefault(copy.getKey(), copy.getValue());
               Directory directory =
                   expected.equals(copy.getValue()) ? null : cursor.findDirectory(copy.getKey());

@@ -6,12 +6,14 @@ import dev.piton.api.Repository;
 import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.DirectoryCursor;
+import dev.piton.workspace.files.FileStatus;
 import dev.piton.workspace.files.SystemCallException;
 import dev.piton.workspace.scan.LocalFiles;
 import dev.piton.workspace.scan.MaskedPaths;
 import dev.piton.workspace.state.Base;
 import dev.piton.workspace.state.DiscardedFiles;
 import dev.piton.workspace.state.DisplacedTree;
+import dev.piton.workspace.state.EntryCursor;
 import dev.piton.workspace.state.EntrySpool;
 import dev.piton.workspace.state.IndexEntry;
 import dev.piton.workspace.state.IndexReader;
@@ -23,6 +25,7 @@ import dev.piton.workspace.state.Transaction;
 import dev.piton.workspace.state.WorkspaceState;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +49,9 @@ final class WorkspaceReuse {
   private final Base base;
   private final long startNanos;
   private boolean isSpareStamped;
+
+  /** Every kept file, if a new spare links them although the plan lists only the changes. */
+  private @Nullable EntrySpool unplannedLinks;
 
   /**
    * Fills {@code plan}, and changes nothing. {@code state} is null if it is unusable, which only a
@@ -80,7 +86,8 @@ final class WorkspaceReuse {
     if (plan.findChangedSubtree() != null || state == null || !state.base().equals(base)) {
       PathMarks.WRITTEN_MOUNTS.addPaths(workspace, plan.getMountPoints());
     }
-    try (StagingArea spare = openSpare(parent, name)) {
+    try (EntrySpool links = new EntrySpool(workspace, "unplanned");
+        StagingArea spare = openSpare(parent, name, links)) {
       if (spare != null || request.isInPlace() || !tryExchange(parent, name)) {
         changeInPlace(parent, name, spare);
       }
@@ -98,7 +105,7 @@ final class WorkspaceReuse {
   }
 
   /** Returns a substitute that is worth keeping, for which the plan is then complete, or null. */
-  private @Nullable StagingArea openSpare(Directory parent, String name) {
+  private @Nullable StagingArea openSpare(Directory parent, String name, EntrySpool links) {
     RepositoryPath subtree = plan.findChangedSubtree();
     if (scope == null
         || subtree == null
@@ -113,8 +120,11 @@ final class WorkspaceReuse {
     if (spare != null) {
       try {
         isSpareStamped = matchesStamp(spare.getDirectory());
-        if (!isSpareStamped) {
-          if (spare.getDirectory().listNames().isEmpty()) {
+        boolean isEmpty = !isSpareStamped && spare.getDirectory().listNames().isEmpty();
+        if (isEmpty && tryListLinks(spare.getDirectory(), links)) {
+          unplannedLinks = links;
+        } else if (!isSpareStamped) {
+          if (isEmpty) {
             scope.expandSubtree(RepositoryPath.ROOT);
           } else {
             scope.expandDifferences(spare.getDirectory(), planner.readDefaultAccess());
@@ -134,6 +144,39 @@ final class WorkspaceReuse {
       }
     }
     return spare;
+  }
+
+  /**
+   * Adds every kept file to {@code links}, which costs half of a complete plan. Returns false
+   * unless the empty {@code spare} needs nothing else from that plan.
+   */
+  private boolean tryListLinks(Directory spare, EntrySpool links) {
+    if (!plan.editedPaths.isEmpty()) {
+      return false;
+    }
+    // The plan lists each directory without the default access, and openSpare has found none.
+    try (Directory metadata = spare.ensureDirectory(Layout.METADATA)) {
+      if (!metadata.readAccess().equals(planner.readDefaultAccess())) {
+        return false;
+      }
+    }
+    AtomicBoolean isUnchanged = new AtomicBoolean(true);
+    EntryCursor outgoing = new EntryCursor(plan.outgoing);
+    try (IndexReader index = requireNonNull(scope).openIndex()) {
+      SubstituteRoot.scanAndReserveMemory(
+          workspace,
+          workspace.getRoot(),
+          index.iterateEntries(),
+          file -> {
+            FileStatus status = file.getStatus();
+            if (status == null || !file.isUnchanged() || status.isMountRoot()) {
+              isUnchanged.set(false);
+            } else if (outgoing.advanceTo(file.getEntry().path(), _ -> {}) == null) {
+              links.appendEntry(file.getEntry().withContentStatus(status));
+            }
+          });
+    }
+    return isUnchanged.get();
   }
 
   private boolean matchesStamp(Directory spare) {
@@ -161,6 +204,8 @@ final class WorkspaceReuse {
       transaction.prepareIntent(
           plan.isWritable() && !planner.getUntracked().overlapsIncoming(),
           writer -> plan.outgoing.forEach(writer::appendEntry));
+      EntrySpool linked = unplannedLinks != null ? unplannedLinks : plan.linked;
+      boolean hasSameAccess = isSpareStamped || unplannedLinks != null;
       boolean isSubstituted = false;
       if (needsSubstitute && canSubstitute()) {
         try (StagingArea fresh =
@@ -169,14 +214,14 @@ final class WorkspaceReuse {
           isSubstituted =
               area != null
                   && new SubstituteRoot(workspace, transaction)
-                      .tryPublishChanges(area, name, plan, isSpareStamped, relinked);
+                      .tryPublishChanges(area, name, plan, linked, hasSameAccess, relinked);
         }
       }
       SpareStamp stamp = spare == null ? null : spare.findRetiredStamp();
       if (isSubstituted) {
         finishExchange(
             workspace,
-            isSpareStamped && stamp != null && relinked.getCount() == 0 ? List.of() : plan.linked);
+            isSpareStamped && stamp != null && relinked.getCount() == 0 ? List.of() : linked);
       } else {
         transaction.applyIntent();
       }

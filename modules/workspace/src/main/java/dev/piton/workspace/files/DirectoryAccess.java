@@ -4,9 +4,9 @@ import dev.piton.model.Digest;
 import dev.piton.model.RepositoryPath;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.SortedMap;
-import java.util.SortedSet;
-import java.util.TreeMap;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * What decides who may use a directory, and what its new files inherit.
@@ -28,10 +28,10 @@ public record DirectoryAccess(int ownerId, int groupId, int permissions, Digest 
         status.ownerId(), status.groupId(), status.getPermissions(), Digest.compute(attributes));
   }
 
-  /** Returns those of {@code paths} below {@code root} that are directories, in path order. */
-  public static SortedMap<RepositoryPath, DirectoryAccess> readAll(
-      Directory root, SortedSet<RepositoryPath> paths) {
-    SortedMap<RepositoryPath, DirectoryAccess> accesses = new TreeMap<>();
+  /** Returns those of {@code paths} below {@code root} that are directories. */
+  public static Map<RepositoryPath, DirectoryAccess> readAll(
+      Directory root, Collection<RepositoryPath> paths) {
+    Map<RepositoryPath, DirectoryAccess> accesses = new HashMap<>();
     try (FilePipeline pipeline = root.openPipeline()) {
       for (RepositoryPath path : paths) {
         MemoryCharge.addFile(path);

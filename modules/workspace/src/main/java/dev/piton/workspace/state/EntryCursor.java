@@ -28,10 +28,14 @@ public final class EntryCursor {
    * Passes the entries before {@code path} to {@code skipped}, and consumes the one at it, if any.
    */
   public @Nullable IndexEntry advanceTo(RepositoryPath path, Consumer<IndexEntry> skipped) {
-    while (next != null && next.path().compareTo(path) < 0) {
+    // Most paths are equal, which is far cheaper to test than their order.
+    while (next != null && !next.path().equals(path)) {
+      if (next.path().compareTo(path) > 0) {
+        return null;
+      }
       skipped.accept(readEntry());
     }
-    return next != null && next.path().equals(path) ? readEntry() : null;
+    return next == null ? null : readEntry();
   }
 
   public void forEachRemaining(Consumer<IndexEntry> action) {

@@ -11,6 +11,7 @@ import dev.piton.workspace.files.SystemCallException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 
@@ -84,7 +85,7 @@ final class InheritedAccess {
       // A new directory passes on what it inherited, so most need not exist yet.
       Map<RepositoryPath, DirectoryAccess> stagedAccesses = new HashMap<>();
       stagedAccesses.put(RepositoryPath.ROOT, staging.readAccess());
-      DirectoryAccess.readAll(root, parents)
+      new TreeMap<>(DirectoryAccess.readAll(root, parents))
           .forEach((path, access) -> {
             DirectoryAccess staged = stagedAccesses.get(path.getParent());
             Directory original =

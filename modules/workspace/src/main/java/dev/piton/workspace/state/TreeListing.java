@@ -15,9 +15,6 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.SortedSet;
-import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -145,7 +142,7 @@ public final class TreeListing {
   private List<Tracked> scanBatch(
       Iterator<IndexEntry> entries, Map<RepositoryPath, FileStatus> directories) {
     List<Tracked> files = new ArrayList<>();
-    SortedSet<RepositoryPath> listedPaths = new TreeSet<>();
+    List<RepositoryPath> listedPaths = new ArrayList<>();
     if (levels.isEmpty()) {
       listedPaths.add(RepositoryPath.ROOT);
     }
@@ -200,15 +197,16 @@ public final class TreeListing {
 
   /** Collects the next files and the directories that they enter, and returns their heap size. */
   private long readBatch(
-      Iterator<IndexEntry> entries, List<Tracked> files, Set<RepositoryPath> listedPaths) {
+      Iterator<IndexEntry> entries, List<Tracked> files, List<RepositoryPath> listedPaths) {
     long batchBytes = 0;
     while (batchBytes < EntrySpool.MAX_BATCH_BYTES && entries.hasNext()) {
       IndexEntry entry = entries.next();
       files.add(new Tracked(entry));
       long entryBytes = MemoryCharge.estimateFileBytes(entry.path());
       RepositoryPath parent = entry.path().getParent();
+      int outermostIndex = listedPaths.size();
       for (RepositoryPath path = parent; !lastParent.isWithin(path); path = path.getParent()) {
-        listedPaths.add(path);
+        listedPaths.add(outermostIndex, path);
         entryBytes += MemoryCharge.estimateFileBytes(path);
       }
       lastParent = parent;
