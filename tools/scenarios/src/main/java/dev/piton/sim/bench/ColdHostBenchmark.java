@@ -15,7 +15,6 @@ import dev.piton.model.ChangesetId;
 import dev.piton.security.TlsContexts;
 import dev.piton.sim.bench.BenchmarkReport.Figure;
 import dev.piton.sim.history.ContentDigest;
-import dev.piton.sim.local.ClusterFixture;
 import dev.piton.sim.run.LoadDriver;
 import dev.piton.sim.run.SdkReadExecutor;
 import dev.piton.sim.run.SimulatedHost;
@@ -96,13 +95,12 @@ final class ColdHostBenchmark {
   private static Figure measurePhase(
       String method, List<LocalNode> nodes, Duration duration, LoadDriver.Step step)
       throws IOException, InterruptedException {
-    double startCpuSeconds = ClusterFixture.readCpuSeconds(nodes);
+    CpuMeter cpu = new CpuMeter(nodes);
     LoadDriver.Result loop = LoadDriver.runClosedLoop(HOST_COUNT, duration, step);
-    double cpuSeconds = ClusterFixture.readCpuSeconds(nodes) - startCpuSeconds;
     Map<String, Double> details = Figure.describeLatencies(loop.latencies());
     details.put("checkouts_per_second", loop.getRatePerSecond());
-    details.put("server_cores", cpuSeconds / loop.seconds());
-    return Figure.of(method, loop.latencies().getCount() / cpuSeconds, details);
+    details.put("server_cores", cpu.readSeconds() / loop.seconds());
+    return cpu.computeRate(method, loop.latencies().getCount(), details);
   }
 
   /** Runs a blobless sparse clone for each job, and adds up the CPU time of git upload-pack. */

@@ -105,7 +105,7 @@ final class RegionFetchBenchmark implements AutoCloseable {
     }
     double sizeBytes =
         cluster.readCounter(Role.REGION, Counters.RESPONSE_BYTES) - beside.startBytes;
-    double cpuSeconds = cluster.readCpuSeconds(Role.REGION) - beside.startCpuSeconds;
+    double cpuSeconds = beside.cpu.readSeconds();
     Figure figure = Figure.ofMedian(beside.latencies, "piton");
     figure.details().put("mb_per_s", sizeBytes / 1e3 / time.toMillis());
     figure.details().put("mb_per_cpu_s", sizeBytes / 1e6 / cpuSeconds);
@@ -131,10 +131,12 @@ final class RegionFetchBenchmark implements AutoCloseable {
     Figure pageCache = measureCached("piton_page_cache", jobs, verifier);
     Figure busyPageCache = measureCached("piton_busy_page_cache", jobs, comparer);
     Figure busy = measureUncached("piton_busy", jobs, comparer);
+    // After lands, the first pass also pays once for compaction and recompilation.
+    Figure later = measureUncached("piton_later", jobs, verifier);
     double responseBytes = 1000 * Objects.requireNonNull(pageCache.details().get("response_kb"));
     Figure tls = LowerBounds.measureTls(tlsContext, (int) responseBytes);
     return Comparison.of(
-        name, "per region CPU second", disk, List.of(pageCache, busy, busyPageCache, tls));
+        name, "per region CPU second", disk, List.of(later, pageCache, busy, busyPageCache, tls));
   }
 
   private static void checkOut(PitonClient client, CheckoutJob job, ChangesetId tip)
@@ -214,7 +216,7 @@ final class RegionFetchBenchmark implements AutoCloseable {
     private final LatencyRecorder latencies = new LatencyRecorder();
     private final double startBytes = cluster.readCounter(Role.REGION, Counters.RESPONSE_BYTES);
     private final long startDeviceBytes = cluster.readDeviceBytes(Role.REGION);
-    private final double startCpuSeconds = cluster.readCpuSeconds(Role.REGION);
+    private final CpuMeter cpu = new CpuMeter(List.of(cluster.getNode(Role.REGION)));
 
     Meter() throws IOException {}
 
@@ -237,14 +239,15 @@ final class RegionFetchBenchmark implements AutoCloseable {
     }
 
     Figure finishFigure(String method) throws IOException {
-      double cpuSeconds = cluster.readCpuSeconds(Role.REGION) - startCpuSeconds;
+      Figure figure =
+          cpu.computeRate(method, latencies.getCount(), Figure.describeLatencies(latencies));
       double divisor = 1000.0 * latencies.getCount();
-      Map<String, Double> details = Figure.describeLatencies(latencies);
+      Map<String, Double> details = figure.details();
       details.put(
           "response_kb",
           (cluster.readCounter(Role.REGION, Counters.RESPONSE_BYTES) - startBytes) / divisor);
       details.put("device_kb", (cluster.readDeviceBytes(Role.REGION) - startDeviceBytes) / divisor);
-      return Figure.of(method, latencies.getCount() / cpuSeconds, details);
+      return figure;
     }
   }
 
