@@ -38,6 +38,9 @@ public final class PackSetWriter implements AutoCloseable {
   /** A walk reads trees one after another, and each miss decodes a frame. */
   private static final int MAX_TREE_FRAME_BYTES = 256 << 10;
 
+  /** One sync of a whole pack would delay the syncs of the Raft log on the same disk. */
+  private static final int SYNC_INTERVAL_BYTES = 2 << 20;
+
   private record Batch(
       ObjectKind kind, List<Long> prefixes, CompletableFuture<List<FrameSplitter.Part>> parts) {}
 
@@ -151,6 +154,9 @@ public final class PackSetWriter implements AutoCloseable {
       packOutput = createFile(getPackName());
     }
     packOutput.write(stored);
+    if ((packBytes + stored.length) / SYNC_INTERVAL_BYTES > packBytes / SYNC_INTERVAL_BYTES) {
+      FileOperations.syncPath(createdFiles.getLast());
+    }
     packBytes += stored.length;
     frames.add(
         new Pack.FrameEntry(

@@ -44,6 +44,12 @@ final class Sealer implements AutoCloseable {
   /** An imported changeset can have any time. */
   private static final long MAX_RECENT_CHANGESET_COUNT = 100_000;
 
+  /** Above the recent changesets and the longest range, which are unsealed without a backlog. */
+  private static final long MAX_PACED_BACKLOG_COUNT = 300_000;
+
+  /** A compaction is paced for this long after it has seen a land. */
+  private static final Duration LAND_YIELD_DURATION = Duration.ofSeconds(1);
+
   private static final double ROUTINE_GARBAGE_RATIO = 0.25;
   private static final double COMPACTION_GARBAGE_RATIO = 0.02;
 
@@ -77,7 +83,11 @@ final class Sealer implements AutoCloseable {
   /** The last routine pass has done all that was due through this sequence. */
   private volatile long settledSequence;
 
+  private final SealingPacer pacer = new SealingPacer(this::shouldPace);
   private long stepCount;
+  private boolean isCompacting;
+  private long observedSequence;
+  private Deadline landYieldEnd = Deadline.after(Duration.ZERO);
 
   /** Whether loose copies may have been deleted since the last compaction of their keys. */
   private boolean hasGarbage = true;
@@ -137,6 +147,7 @@ final class Sealer implements AutoCloseable {
       Request request = null;
       try {
         request = requests.poll(LOW_SPACE_POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+        isCompacting = request != null;
         if (request != null) {
           compactHistory(request);
           request.result().complete(null);
@@ -229,6 +240,7 @@ final class Sealer implements AutoCloseable {
   }
 
   private void compactHistory(Request request) throws IOException {
+    observedSequence = request.sequence();
     awaitDerivations(request.sequence());
     if (planner.isGrowthNegligible(request.sequence())) {
       sealRanges(1, -1, Optional::empty); // Finishes an interrupted range.
@@ -278,7 +290,7 @@ final class Sealer implements AutoCloseable {
     try (ExecutorService executor =
         Executors.newFixedThreadPool(
             threadCount, Thread.ofPlatform().name("piton-packer-", 0).daemon().factory())) {
-      RangeSealer sealer = new RangeSealer(storage, executor, this::checkStep);
+      RangeSealer sealer = new RangeSealer(storage, pacer.wrapExecutor(executor), this::checkStep);
       sealer.finishRanges();
       for (Optional<SealedRange.Bounds> next = plan.get(); next.isPresent(); next = plan.get()) {
         hasGarbage = true;
@@ -323,7 +335,22 @@ final class Sealer implements AutoCloseable {
     }
   }
 
+  /** Sealing runs at full speed on a low disk, with a backlog, or to compact an idle cluster. */
+  private boolean shouldPace() {
+    long sequence = logClient.getTip().sequence();
+    if (sequence > observedSequence) {
+      observedSequence = sequence;
+      landYieldEnd = Deadline.after(LAND_YIELD_DURATION);
+    }
+    boolean isRoutine = !isCompacting && requests.isEmpty();
+    return (isRoutine || !landYieldEnd.isExpired())
+        && sequence - storage.getSealed().getCatalog().getSealedSequence()
+            <= MAX_PACED_BACKLOG_COUNT
+        && !space.isLow();
+  }
+
   private void checkStep() {
+    pacer.pauseIfDue();
     checkNotClosed();
     if (stepCount++ % STEPS_PER_SPACE_CHECK == 0 && space.measureSpareBytes() < 0) {
       throw PitonException.overloaded(

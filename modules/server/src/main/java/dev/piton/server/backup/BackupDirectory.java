@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import dev.piton.client.PitonClient;
 import dev.piton.config.ConfigException;
+import dev.piton.io.BlockingCalls;
 import dev.piton.io.FileOperations;
 import dev.piton.model.PitonException;
+import dev.piton.store.storage.CheckpointVersion;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -22,6 +24,7 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -121,6 +124,30 @@ public final class BackupDirectory implements AutoCloseable {
   public BackupManifest updateBackup(PitonClient client) throws IOException {
     Path manifestFile = directory.resolve(MANIFEST_NAME);
     BackupManifest previous = Files.exists(manifestFile) ? BackupManifest.read(manifestFile) : null;
+    for (Path entry : FileOperations.listDirectory(directory)) {
+      if (entry.getFileName().toString().startsWith(WORK_PREFIX)) {
+        FileOperations.deleteRecursively(entry); // Left by a killed command.
+      }
+    }
+    // The thread also loads RocksDB, while this one waits for the store.
+    CompletableFuture<Boolean> wasLatestVersion =
+        BlockingCalls.startCall(() ->
+                previous != null
+                    && readDatabaseVersion(previous).orElse(0) == CheckpointVersion.LATEST)
+            .exceptionally(_ -> false); // The download may repair a missing file.
+    try {
+      return replaceBackup(client, previous, wasLatestVersion);
+    } finally {
+      var _ = wasLatestVersion.join();
+    }
+  }
+
+  private BackupManifest replaceBackup(
+      PitonClient client,
+      @Nullable BackupManifest previous,
+      CompletableFuture<Boolean> wasLatestVersion)
+      throws IOException {
+    Path manifestFile = directory.resolve(MANIFEST_NAME);
     Path filesDirectory =
         Files.createDirectories(
             directory.resolve(FILES_NAME),
@@ -161,11 +188,6 @@ public final class BackupDirectory implements AutoCloseable {
     if (!intactFiles.containsAll(referencedFiles)) {
       throw new IOException("the store omitted a file that directory=" + directory + " lacks");
     }
-    for (Path entry : FileOperations.listDirectory(directory)) {
-      if (entry.getFileName().toString().startsWith(WORK_PREFIX)) {
-        FileOperations.deleteRecursively(entry); // Left by a killed command.
-      }
-    }
     boolean isFull = !isTrusted || BackupVerifier.isMostlyNew(manifest, requireNonNull(previous));
     String problem = findProblem(manifest, previous, isFull);
     if (problem == null) {
@@ -180,6 +202,7 @@ public final class BackupDirectory implements AutoCloseable {
     }
     FileOperations.syncPath(filesDirectory);
     if (previous != null
+        && !wasLatestVersion.join()
         && previous.files().stream().allMatch(file -> intactFiles.contains(file.sha256()))) {
       keepOlderVersion(previous, manifest);
     }

@@ -9,6 +9,9 @@ import org.rocksdb.RocksDBException;
 
 /** Reads a checkpoint's database version without migrating it. */
 public final class CheckpointVersion {
+  /** The newest version that this release knows. */
+  public static final int LATEST = Migrations.MAX_VERSION;
+
   private CheckpointVersion() {}
 
   /** Returns empty if {@code checkpoint} is damaged. */

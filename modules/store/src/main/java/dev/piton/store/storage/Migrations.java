@@ -45,7 +45,7 @@ final class Migrations {
   /** That of a new database, until its first entry. */
   static final int INITIAL_VERSION = OPEN_STEPS.getLast().databaseVersion();
 
-  private static final int MAX_VERSION = CLUSTER_STEPS.getLast().databaseVersion();
+  static final int MAX_VERSION = CLUSTER_STEPS.getLast().databaseVersion();
 
   private Migrations() {}
 
