@@ -5,15 +5,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.piton.api.DraftUpdate;
 import dev.piton.api.FileEdit;
 import dev.piton.api.HistoryId;
+import dev.piton.api.LandResult;
 import dev.piton.api.Policy;
 import dev.piton.api.Redactions;
 import dev.piton.api.Tip;
 import dev.piton.model.BlobId;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Digest;
-import dev.piton.model.RepositoryPath;
+import dev.piton.model.ErrorCode;
 import dev.piton.store.archive.ArchivedPolicies;
 import dev.piton.store.archive.Archiver;
 import dev.piton.store.archive.BucketOptions;
@@ -45,6 +47,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(300)
 class ArchiveTest {
+  private static final BlobId OLD_BLOB = new BlobId(Digest.compute("old".getBytes(UTF_8)));
+
   @TempDir private Path directory;
   private FaultyBucket bucket;
   private FakeCluster cluster;
@@ -368,8 +372,8 @@ class ArchiveTest {
     }
   }
 
-  @Test
-  void landReadsAnEvictedBlobBeforeItsAdmission() throws IOException {
+  /** Starts an only store that may evict, on which {@link #OLD_BLOB} has been replaced. */
+  private Store startEvictingStore() throws IOException {
     cluster.close();
     bucket = new FaultyBucket(directory.resolve("evicted"));
     cluster =
@@ -379,18 +383,79 @@ class ArchiveTest {
     Store store = cluster.getLeader();
     Lands.landOnTip(store, FileEdit.writeText("a", "old"));
     Lands.landOnTip(store, FileEdit.writeText("a", "new"));
+    return store;
+  }
+
+  private static void evictHistory(Store store) {
     var _ = store.getPacks().startCompaction(Lands.ADMIN, 2);
     waitUntil(() -> store.getPacks().getStatus().evictedBytes() > 0);
-    List<Long> queueDepths = new CopyOnWriteArrayList<>();
-    bucket.rangeReadListener = () -> queueDepths.add((long) store.getStatus().queueDepth());
-    BlobId blob = new BlobId(Digest.compute("old".getBytes(UTF_8)));
+  }
 
-    Lands.landOnTip(
-        store, new FileEdit.Write(RepositoryPath.of("a"), new FileEdit.Uploaded(blob), null, null));
-
-    assertThat(queueDepths).containsOnly(0L);
+  private void assertIsLocal(Store store, BlobId blob) {
     bucket.isDown = true;
     assertThat(store.readObjects(List.of(blob))).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writeReadsAnEvictedBlobBeforeItsAdmission(boolean isDraft) throws IOException {
+    Store store = startEvictingStore();
+    evictHistory(store);
+    List<Long> queueDepths = new CopyOnWriteArrayList<>();
+    bucket.rangeReadListener = () -> queueDepths.add((long) store.getStatus().queueDepth());
+    FileEdit revert = Lands.writeUpload("a", OLD_BLOB);
+
+    if (isDraft) {
+      store.createDraft(Lands.ADMIN, Lands.createChange(store.readMain().changeset(), revert));
+    } else {
+      Lands.landOnTip(store, revert);
+    }
+
+    assertThat(queueDepths).containsOnly(0L);
+    assertIsLocal(store, OLD_BLOB);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void landThatSendsEvictedContentNeedsNoBucket(boolean isInline) throws IOException {
+    Store store = startEvictingStore();
+    evictHistory(store);
+    bucket.isDown = true;
+    Lands.assertFailsWith(
+        ErrorCode.UNAVAILABLE, () -> Lands.landOnTip(store, Lands.writeUpload("a", OLD_BLOB)));
+
+    Lands.landOnTip(
+        store,
+        isInline
+            ? FileEdit.writeText("a", "old")
+            : Lands.writeUpload("a", Lands.uploadBlob(store, "old".getBytes(UTF_8))));
+
+    assertIsLocal(store, OLD_BLOB);
+  }
+
+  @Test
+  void landOfASupersededDraftStoresItsEvictedContent() throws IOException {
+    Store store = startEvictingStore();
+    ChangesetId base = store.readMain().changeset();
+    ChangesetId first =
+        store.createDraft(Lands.ADMIN, Lands.createChange(base, FileEdit.writeText("b", "first")));
+    ChangesetId second =
+        store
+            .getDrafts()
+            .stageDraft(Lands.ADMIN, Lands.createChange(base, FileEdit.writeText("b", "second")));
+    store
+        .getDrafts()
+        .updateDrafts(
+            Lands.ADMIN,
+            new DraftUpdate.Publish(List.of(new DraftUpdate.Replacement(first, second))));
+    evictHistory(store);
+    bucket.isDown = true;
+    Lands.assertFailsWith(ErrorCode.UNAVAILABLE, () -> Lands.landDraft(store, first));
+    bucket.isDown = false;
+
+    assertThat(Lands.landDraft(store, first)).isInstanceOf(LandResult.Landed.class);
+
+    assertIsLocal(store, new BlobId(Digest.compute("first".getBytes(UTF_8))));
   }
 
   /** An only store cannot detect that its whole disk is an old one. */

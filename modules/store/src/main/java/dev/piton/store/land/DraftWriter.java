@@ -65,8 +65,11 @@ public final class DraftWriter {
 
   public ChangesetId createDraft(Caller caller, Change change, boolean isListed) {
     change.files().forEach(edit -> caller.checkCanDraft(edit.path()));
-
     long weight = ChangeSize.measureChange(change).getWeight();
+    EvictedContent evicted = new EvictedContent(storage, uploader);
+    if (evicted.hasEvictedSets()) {
+      evicted.uploadForChange(change);
+    }
     Runnable release = admission.admitWrite(weight);
     try {
       if (dependsOnMain(change)) {

@@ -3,7 +3,6 @@ package dev.piton.store.land;
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
 import dev.piton.api.DraftState;
-import dev.piton.api.FileEdit;
 import dev.piton.api.ImportedCommit;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
@@ -15,7 +14,6 @@ import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Description;
 import dev.piton.model.Encoder;
-import dev.piton.model.ErrorCode;
 import dev.piton.model.FileChange;
 import dev.piton.model.FileList;
 import dev.piton.model.FileListWriter;
@@ -82,28 +80,6 @@ final class LandPreparer {
       case LandRequest.OfDraft land -> prepareStack(caller, land, target);
       case LandRequest.OfImport land -> prepareImport(caller, land, target.main());
     };
-  }
-
-  /**
-   * Reads the blobs that {@code change} names and only the bucket has, and uploads them, since no
-   * read of a tip may need the bucket.
-   */
-  void uploadEvictedBlobs(Caller caller, Change change) {
-    change.files().forEach(edit -> caller.checkCanLand(edit.path()));
-    Uploader.Staging staging = uploader.startStaging();
-    for (FileEdit edit : change.files()) {
-      if (edit instanceof FileEdit.Write write
-          && write.content() instanceof FileEdit.Uploaded uploaded) {
-        try {
-          objects.readEvictedObjects(objects.findBlob(uploaded.id()), staging);
-        } catch (PitonException e) {
-          if (e.getCode() != ErrorCode.NOT_FOUND) { // The land reports that from current state.
-            throw e;
-          }
-        }
-      }
-    }
-    staging.commitAll();
   }
 
   private Verdict prepareChange(Caller caller, Change change, LandTarget target) {

@@ -95,10 +95,9 @@ final class LeaderLander implements AutoCloseable {
 
   LandResult land(Caller caller, LandRequest request, long weight, Deadline deadline) {
     Digest key = RequestDigests.computeKey(caller, request);
-    if (request.withoutBranch() instanceof LandRequest.OfChange land
-        && storage.getSealed().getLastCatalog().hasEvictedSets()
-        && main.findKeyRecord(key) == null) {
-      preparer.uploadEvictedBlobs(caller, land.change()); // It holds nothing that other lands need.
+    EvictedContent evicted = new EvictedContent(storage, uploader);
+    if (evicted.hasEvictedSets() && main.findKeyRecord(key) == null) {
+      evicted.uploadForLand(caller, request);
     }
     Attempt attempt = new Attempt();
     for (Attempt earlier = attempts.putIfAbsent(key, attempt);

@@ -134,10 +134,13 @@ public final class ObjectTable implements TreeSource {
   }
 
   public BlobRef findBlob(BlobId id) {
+    BlobRef uploaded = findUploadedBlob(id);
+    return uploaded != null ? uploaded : BlobRef.of(readObject(id));
+  }
+
+  private @Nullable BlobRef findUploadedBlob(BlobId id) {
     byte[] upload = database.readValue(Column.LOOKUPS, Keys.encodeUpload(id));
-    return upload == null
-        ? BlobRef.of(readObject(id))
-        : requireNonNull(UploadTable.Upload.decode(id, upload).blob());
+    return upload == null ? null : requireNonNull(UploadTable.Upload.decode(id, upload).blob());
   }
 
   /** Returns the content of {@code text}, whose size the limits of a change bound. */
@@ -198,13 +201,20 @@ public final class ObjectTable implements TreeSource {
 
   /** Passes on the content of {@code blob} that only the bucket has. A write stores it again. */
   public void readEvictedObjects(BlobRef blob, Consumer<StoredObject> sink) {
-    SealedObjects sealed = database.getSealed();
-    if (sealed.getCatalog().hasEvictedSets()) {
-      listChunks(blob).stream()
-          .filter(id -> findLoose(id) == null && sealed.mayBeEvicted(id))
-          .map(this::readObject)
-          .forEach(sink);
+    if (database.getSealed().getCatalog().hasEvictedSets()) {
+      listChunks(blob).stream().filter(this::mayNeedBucket).map(this::readObject).forEach(sink);
     }
+  }
+
+  /** Returns the content of the blob {@code id} that only the bucket has. It reads no bucket. */
+  public List<BlobId> listEvictedChunks(BlobId id) {
+    BlobRef uploaded = findUploadedBlob(id);
+    return (uploaded == null ? List.of(id) : listChunks(uploaded))
+        .stream().filter(this::mayNeedBucket).toList();
+  }
+
+  private boolean mayNeedBucket(BlobId id) {
+    return findLoose(id) == null && database.getSealed().mayBeEvicted(id);
   }
 
   private List<BlobId> listChunks(BlobRef blob) {
