@@ -19,6 +19,7 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 - [Repository size](repository-size.md)
 - [Packs: the format](packs.md)
 - [Sealing: each store packs what main replaced, with no log entry](sealing.md)
+- [The pace of sealing](sealing-pace.md)
 - [The bucket: an archived log, with checkpoints](bucket.md)
 - [Scrubbing and pruning the bucket, and the policy of a restore](bucket-upkeep.md)
 - [A history larger than the disks](low-disk.md)
