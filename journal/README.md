@@ -120,6 +120,7 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 - [The timeline of one checkout](checkout-timeline.md)
 - [The tail on a one-core host](host-tail.md)
 - [Shortest job first on a host's core](shortest-job-first.md)
+- [What the slowest small checkouts coincide with](small-checkout-tail.md)
 - [What each read-path change gains by itself](read-gains.md)
 - [Compiling once on a one-core host](host-compilation.md)
 - [What a request costs a host cache](host-request-cost.md)

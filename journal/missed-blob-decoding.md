@@ -22,3 +22,5 @@ over 1,500 checkouts after as many of warm-up. The builds alternated on a shared
 
 That is about 6% of the 25 ms that a real host spends on a checkout, and below what a fleet run can resolve. Not measured: the longer young pauses while unread
 content survives, as when a host only passes objects on to an SDK client. It is at most 2 MiB per collection.
+
+A [ring buffer for every reader](small-checkout-tail.md#changes) later replaced this.

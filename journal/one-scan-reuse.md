@@ -42,8 +42,18 @@ It has no spare yet, so it links every file. For 300,000 files and 20 changesets
 | `--in-place` | 0.8 | 1.0 | 0.6 |
 | `cp -al` of the workspace | 3.8 | 3.8 | |
 
-`cp -al` is the floor of an atomic first reuse, and already three times a later one, so **it cannot tie with Git**; only `--in-place` can. The host's one thread is the limit today, with 20% in comparisons of paths
-and repeated passes over the directories' access. Linking the spare during the first checkout would move the cost to every job that never reuses its workspace.
+`cp -al` is the floor of an atomic first reuse, and already three times a later one, so **it cannot tie with Git**; only `--in-place` can. Linking the spare during the first checkout would move the cost to every job that never reuses its workspace.
+
+The host's one thread was the limit. A profile by phase showed 4.5 of 13 s in a second, complete plan, which wrote four lists of every file only to learn what to link. A new spare now gets one list from one scan, and the plan keeps only the changes.
+Any edit, or another umask, falls back to the complete plan. Three alternating runs each, on a new host, in s:
+
+| | Wall | Host's CPU |
+|---|---|---|
+| Fewer comparisons of paths, and one pass over the directories' access instead of three: before; after | 10.1, 10.4, 10.9; 8.5, 9.9, **11.7** | 10.3, 10.7, 11.1; 9.0, 10.0, 10.8 |
+| That, and one scan instead of the complete plan: before both; after | 10.8, 11.4, 12.4; 6.9, 7.3, **12.4** | 10.6, 11.4, 12.2; 6.8, 7.0, 9.5 |
+
+The load average was 90 to 180, and the slowest run of the last row overlapped a build. **Wrong guess:** that the comparisons of paths, 15% of the profile, would show by themselves; the first row is within its noise.
+What remains is the links, and a status for every file three times: to plan, to identify it before its link, and to take its fingerprint afterwards, since a link sets its change time.
 
 ## A new checkout
 
@@ -87,3 +97,9 @@ Files of about 100 bytes on tmpfs, with one edited, on 32 cores at a load averag
 | `commit` | 4.6 to 6.2 | `commit -a`: 8.3 to 9.6 |
 
 The checkout took 71 s, and the index has 278 MB. A first attempt failed with a timeout of its upstream, soon after the restore. Reuse was not run at this size.
+
+## Under faults
+
+After the scan for a new spare and [the ring buffer](small-checkout-tail.md#changes), three runs of 200 to 240 s used one host for small checkouts, mounts, and reuses of 11,000 and 22,000 files.
+The host was killed 12 times, paused 15 times for up to 12 s, and had its disk cache filled or damaged. The jobs' file system ran out of bytes or inodes 18 times, and 64 reuses got `SIGKILL`.
+Each result was compared with a checkout through a healthy host of the earlier build: 1,008 new checkouts, 95 mounts and 166 reuses. None was wrong, and each failed reuse left the old or the new files.

@@ -8,7 +8,7 @@ import java.nio.ByteBuffer;
 /**
  * The content of the blobs that a host verified last, so that neither the job that missed them nor
  * the next jobs of a stampede decompress and hash them again. It is a ring buffer outside the heap,
- * where young collections do not copy it. See journal/missed-blob-decoding.md. Thread-safe.
+ * where young collections do not copy it. See journal/small-checkout-tail.md. Thread-safe.
  */
 public final class DecodedBlobs {
   /** A blob has about 8 KiB, so few of the ring's blobs share a slot. */
