@@ -137,7 +137,9 @@ On ext4, with two cores and the same store, the third interval of new nodes gave
 So the gap did not appear there. **The benchmark's row still has it:** 259, 281 and 313 against 338, 337 and 268, on 12 cores beside the runs above, which is 17% at the median. Its cause is unknown.
 Both runs end while the compilers still work, so the next step is to count their CPU time apart.
 
-## A land of 5,000 files: not solved
+## A land of 5,000 files
+
+No option here solved it. [Sending the objects before main moves](wide-lands.md) did.
 
 On 60 machines, small jobs waited 1 to 3 s for 3 to 8 s after one such land, while region caches of two cores and 512 MiB went from 70 to 95% busy. It reproduces with one node of each tier: 400 checkouts and 50 lands a second
 at such a region cache, with the other nodes on saturated cores. The p99 of the next 6 s is 0.5 to 2 s, against 15 to 100 ms before. One trace, at half the rate on one core, in ms after the land:

@@ -53,6 +53,6 @@ The commit "Remove the routing rules for a heal that did not shorten reads" remo
 In the 2.5 s after the heal, the leader used 5.9 to 6.6 of its 7.5 core-seconds, and each central cache 3.4 to 4.7 of its 5. A fifth to two fifths of that was the JIT compiler, in JVMs under a minute old.
 A central cache had received at most 460 objects after one second, and mostly 3,000 to 7,000 after two.
 
-- **Objects.** Not tried: several complete events instead of one that omits objects, with jobs that wait for them instead of missing.
+- **Objects.** Several complete events instead of one that omits objects, with jobs that wait for them, [gained nothing beyond the variation](wide-lands.md#tried-on-top-and-not-kept) in a smaller setup.
 - **Lands.** The leader got 430 to 760 in 3 s, for about 150 new and 260 delayed ones. A store without a leader holds a land for 3 s and forwards it at the heal, while the central cache also fails over.
   Not tried: refusing it at once would make the caches poll throughout the cut.
