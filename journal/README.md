@@ -71,6 +71,7 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 - [Streamed misses, and warming by difference](streamed-misses.md)
 - [The fetch path](fetch-path.md)
 - [Direct reads, and bulk streams beside small fetches](direct-reads.md)
+- [Why a fetch costs twice as much on one machine](fetch-cost.md)
 - [A wide land reaches the caches before main moves](wide-lands.md)
 - [Pushing the feed to regions, against single flight alone](feed-push.md)
 - [Sending a job's changes with the tip](tip-bundle.md)

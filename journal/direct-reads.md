@@ -78,7 +78,7 @@ Hosts and stores are [unchanged](fetch-path.md#results-and-rooflines).
 
 - **The device no longer does.** It adds 3 to 28% to a fetch from the page cache. 700 needs 1.43 ms, which is what large streams cost for the same bytes on the idle machine.
 - **The machine's state decides.** Both columns are at 0.28 to 0.35 of TLS alone, which is itself twice as fast on few, busy cores. The likely causes are waking idle virtual processors, and buffers that move between their caches.
-  The profiles were all taken in the cheap state. Fewer writes should be tried again in the other.
+  The profiles were all taken in the cheap state. [That guess was wrong](fetch-cost.md): the processors differ.
 - **A byte is still copied four times** before the socket: into the batch, the TLS record, native memory and the kernel. Fewer need TLS outside the JDK, and the kernel here had none.
 - **The first seconds after a day of lands** have C2 at 21% and the blames' warmer at 10%. Compacting only from 64 seeks instead of 16 gave 321 and 284 against 268 and 292, and was not kept.
 
