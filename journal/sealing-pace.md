@@ -25,4 +25,5 @@ Lands fell by a sixth and both p99 rose by 80%, with half of the cores idle. Eac
 | **A quarter of one core, by the thread's CPU time** | It bounds allocations and writes too. By wall time, a saturated machine would pause four times as long as it had already waited |
 | **A sync for each 2 MiB of a pack** | One sync of 64 MiB delays the Raft log's syncs |
 
-Sealing runs at full speed on a low disk, with over 300,000 unsealed changesets, and for a compaction while nothing lands.
+Sealing runs at full speed on a low disk, with over 300,000 unsealed changesets, and 10 s after the last land. The first version paced routine sealing on an idle cluster too.
+That would have kept the benchmarks, which wait for idle nodes after an import, waiting for minutes. The cost is that a load of reads alone meets unpaced sealing.

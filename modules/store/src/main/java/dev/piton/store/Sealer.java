@@ -47,8 +47,8 @@ final class Sealer implements AutoCloseable {
   /** Above the recent changesets and the longest range, which are unsealed without a backlog. */
   private static final long MAX_PACED_BACKLOG_COUNT = 300_000;
 
-  /** A compaction is paced for this long after it has seen a land. */
-  private static final Duration LAND_YIELD_DURATION = Duration.ofSeconds(1);
+  /** Sealing is paced for this long after it has seen a land. */
+  private static final Duration LAND_YIELD_DURATION = Duration.ofSeconds(10);
 
   private static final double ROUTINE_GARBAGE_RATIO = 0.25;
   private static final double COMPACTION_GARBAGE_RATIO = 0.02;
@@ -85,7 +85,6 @@ final class Sealer implements AutoCloseable {
 
   private final SealingPacer pacer = new SealingPacer(this::shouldPace);
   private long stepCount;
-  private boolean isCompacting;
   private long observedSequence;
   private Deadline landYieldEnd = Deadline.after(Duration.ZERO);
 
@@ -147,7 +146,6 @@ final class Sealer implements AutoCloseable {
       Request request = null;
       try {
         request = requests.poll(LOW_SPACE_POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
-        isCompacting = request != null;
         if (request != null) {
           compactHistory(request);
           request.result().complete(null);
@@ -240,7 +238,8 @@ final class Sealer implements AutoCloseable {
   }
 
   private void compactHistory(Request request) throws IOException {
-    observedSequence = request.sequence();
+    observedSequence = request.sequence(); // Only later lands slow a compaction.
+    landYieldEnd = Deadline.after(Duration.ZERO);
     awaitDerivations(request.sequence());
     if (planner.isGrowthNegligible(request.sequence())) {
       sealRanges(1, -1, Optional::empty); // Finishes an interrupted range.
@@ -335,15 +334,14 @@ final class Sealer implements AutoCloseable {
     }
   }
 
-  /** Sealing runs at full speed on a low disk, with a backlog, or to compact an idle cluster. */
+  /** Sealing runs at full speed on a low disk, with a backlog, or while nothing lands. */
   private boolean shouldPace() {
     long sequence = logClient.getTip().sequence();
     if (sequence > observedSequence) {
       observedSequence = sequence;
       landYieldEnd = Deadline.after(LAND_YIELD_DURATION);
     }
-    boolean isRoutine = !isCompacting && requests.isEmpty();
-    return (isRoutine || !landYieldEnd.isExpired())
+    return !landYieldEnd.isExpired()
         && sequence - storage.getSealed().getCatalog().getSealedSequence()
             <= MAX_PACED_BACKLOG_COUNT
         && !space.isLow();
