@@ -21,6 +21,7 @@ each in its own session. A script also collected every change of leader from the
 | `LargeContentTest`: a 503 | Two elections during one land, at a load average of 220 on 20 cores | None in the test | The only failure of 639 cases at a load of 70 to 220 |
 | `SimulatorFaultsTest`: a store was dead | **The product**: [a damaged blame table](damaged-store-recovery.md#a-damaged-blame-table-stopped-the-store) | That read is gone. A simulation's failure now has the node's exit code and last lines, and keeps the logs | 1 of 5 runs of `.ci/run`; every time with aimed damage |
 | `ReplicationTest`, `MembershipTest`: "Leader stepped down", or a refusal that only the first leader was set up to give | An election timeout of 300 ms, at a load average over 100 on 20 cores | Four tests that need one leader, and test no timeout, use 3 s | 3 of 328 cases. Others still depend on the cores that `scripts/test` reserves for them |
+| `RaftClusterTest`: the emptied store was not ready in 30 s | With a threshold of 64 KiB, the leader saves two snapshots while a starved store installs one, so that store needs [another](raft-library.md), until one install is quick enough | None. The leader could postpone its saves during a transfer, but that changes the bound of the log and the return of space | At a load average near 150 it failed once. In 8 timed repetitions, a cold JVM took 37 s and over a dozen snapshots, and the others 3 to 5 s |
 
 Three more races were found by reading: `NodeLifecycleTest` copied the directory of a running store, faults could precede a new store's record that its log is complete,
 and `RaftCluster` could choose one port twice. Two assertions named a metric that does not exist, and so always held.
