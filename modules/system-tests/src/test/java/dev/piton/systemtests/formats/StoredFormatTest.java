@@ -131,6 +131,13 @@ class StoredFormatTest {
   @MethodSource("listFixtures")
   void restoresBackup(Path fixture) throws Exception {
     FormatFixture.extractArchive(fixture, directory);
+    assertServesFixture(restoreStore(directory, directory.resolve("backup")), _ -> {});
+  }
+
+  /** Each of three stores runs every migration. */
+  @Test
+  void restoresOldestBackupAsCluster() throws Exception {
+    FormatFixture.extractArchive(listFixtures().getFirst(), directory);
     Path clusterDirectory = directory.resolve("cluster");
     createCommand("restore", directory.resolve("backup"), "--cluster", clusterDirectory)
         .runSuccessfully();
