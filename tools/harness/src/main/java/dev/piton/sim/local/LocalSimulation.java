@@ -30,6 +30,7 @@ import dev.piton.sim.run.TarPeer;
 import dev.piton.sim.run.Tasks;
 import dev.piton.sim.run.WarmUp;
 import dev.piton.sim.trace.FaultTarget;
+import dev.piton.sim.trace.Operation;
 import dev.piton.sim.trace.TraceEvent;
 import dev.piton.sim.trace.TraceSummary;
 import java.io.IOException;
@@ -110,7 +111,7 @@ public final class LocalSimulation {
   /** Writes the history. No node is running when this returns or throws. */
   public static void runSimulation(SimulationOptions options, Consumer<String> progress)
       throws IOException, InterruptedException {
-    TraceSummary summary = TraceSummary.of(options.trace());
+    TraceSummary summary = TraceSummary.of(options.trace(), event -> checkEvent(options, event));
     checkOptions(options, summary);
     String branch = GitRepositories.findBranch(options.repository());
     try (HistoryWriter history = new HistoryWriter(options.history(), "local");
@@ -118,6 +119,18 @@ public final class LocalSimulation {
             new ClusterFixture(options.executable(), options.workDirectory().resolve("cluster"))) {
       LocalSimulation simulation = new LocalSimulation(options, summary, fixture, progress);
       simulation.runCluster(fixture.routeLinks(summary.getFaults()), history, branch);
+    }
+  }
+
+  /** Only checks small checkouts, since {@code --large-jobs} may replace a large job's access. */
+  private static void checkEvent(SimulationOptions options, TraceEvent event) {
+    if (!options.jobMode().usesProcesses()
+        && event instanceof TraceEvent.Read read
+        && read.operation() == Operation.CHECKOUT
+        && read.plan() != null
+        && read.plan().via().isGit()) {
+      throw PitonException.invalidRequest(
+          "trace=%s has Git jobs, which need --jobs process or container".formatted(options.trace()));
     }
   }
 
