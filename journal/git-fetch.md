@@ -137,7 +137,7 @@ An idle machine of 32 cores, new JVMs without AOT caches, sealed history, and a 
 The warm blobless clone is about a tenth slower; the cause is unknown. Django showed no gain on a saturated machine: 179 s at a load average of 130, and 190 s at 140 to 216, with 21 more tags and 14,800 store requests against 9,400.
 
 What stands in the way: Django's history is 5 GB of content for a pack of 300 MB. The store decodes each version from its pack and compresses it again, which is half of its 100 s of CPU, and each cache decompresses and hashes it.
-Git copies its deltas. Only moving sealed frames between tiers, or keeping the Git pack of a sealed range, would close that. Warming the tip's Git trees in each region at its start was not built: it takes 220 MB also where nobody uses Git.
+Git copies its deltas. Only moving sealed frames between tiers, or keeping the Git pack of a sealed range, would close that. [Warming the tip's trees](#warm-trees) came later.
 
 ## Stampedes
 
@@ -150,4 +150,52 @@ Git copies its deltas. Only moving sealed frames between tiers, or keeping the G
 | A hint | 17 to 36 | 8 to 24 | 25 to 65 |
 
 The checkouts mostly ended within 170 ms, and the clones took 190 to 1,130 ms, so fewer shared a read of main. The rest is the read of the refs, at most 100 a second from a cache whatever the number of clients.
-Removing it needs the refs' version in each read of main, a change of that protocol which was not made.
+
+| Option | Verdict |
+|---|---|
+| One service call for the tip and the refs | Git's reads would no longer share a request with checkouts, and a hint would lose its bundle and its wait for the feed |
+| The refs' version in every read of main | Release 0.6.0 rejects trailing bytes, and every checkout would read the store's database |
+| The version only if a reader in the batch asks | Chosen. A node that has reached it lists the refs alone. A response without it falls back to the paced request |
+
+That removed the lookups but two, the commit and the id lists, and leaves the reads of main, which were 26 to 56 for 60 clones on a loaded machine. A reader can share only a request that starts after it arrives, so the count
+is the time over which Git's processes start, divided by the pacing. A listing therefore lets its first node wait until 20 ms after the previous request. A checkout that joins starts the batch at once, and upper tiers add no wait.
+Before, a hint waited up to 10 ms on each tier for the refs. A growing interval would cut the count further, but would cost a busy node's clones 50 ms each; it was not built.
+
+| 60 clients, requests at the store | Checkouts | Views | Hints |
+|---|---|---|---|
+| At once, load average 110, before | 11 to 21 | 27 to 48 | 72 to 99 |
+| At once, load average 180, after; the first two rounds ran beside the warming of blames and are left out | 9 to 22 | 24 to 43 | 33 to 38 |
+| At once, 7 idle cores, after; four runs | 24 to 35 | 18 to 22 | 25 to 27 |
+| Evenly over one second, 7 idle cores, after; two runs | 59, 60 | 47, 48 | 46, 50 |
+| The same, each with random paths of 305, load average 140; first and fourth round | 59, 58 | 97, 59 | 91, 69 |
+
+By itself the version saved the 30 to 48 lookups of the hints; views never read the refs, so their fall is the wait's alone. The last row remains: the first clone of some paths in a cluster asks for their id lists.
+
+A first draft counted a version as reached after any page of changes. A branch that moves during the paging is then missing, so only a last page counts.
+
+## Warm trees
+
+**A moving tip made a warm node cold.** The ring overwrote its oldest records, which are the trees that never change. A walk added each again in the order in which it had first written them, and so overwrote the next that it needed:
+one wrap cost a whole cold clone. This was found by reading, and `TreeCacheTest` reproduces it. A walk now appends a record again when it finds it in the oldest quarter. A reference bit was rejected, since each new tree is read right after it is added.
+
+**The first clone** builds 55,000 trees in a new JVM, which no tuning brings to 0.6 of Git's 1.6 s, so they must be built ahead. `capacity.warm_git_trees` walks the tip every 2 s.
+
+| Trigger | Verdict |
+|---|---|
+| Always, on region caches | 220 MB also where nobody uses Git, and the first commit id closes the window for an anchor |
+| After a node's first blobless clone | Does not help that clone, and builds more trees than later clones would on demand |
+| A key | Chosen |
+
+| First blobless clone of 300,000 files; Git takes 1.5 to 1.6 s and 1.5 s of CPU | Wall, s | CPU, s |
+|---|---|---|
+| Without the key, four runs | 2.0 to 2.7 | 3.7 to 4.8 |
+| With it, two runs | 0.54, 0.55 | 0.80, 0.88 |
+| Later clones | 0.51 to 0.61 | 0.15 to 0.16 |
+
+The remaining CPU is probably compilation. Four Git clones in the training of the AOT cache cut the CPU of a host's first clone of a view from 860, 510 and 540 ms to 290, 360 and 360, in alternating runs at a load average of 150; the table includes that.
+
+With the key, on 3 million files and 6 cores for the store, the region and the clients, the trees were cached 52 s after an empty start. A fetch of all 161 MB of them took 1.3 to 2.2 s at a fixed tip, and 1.1 to 2.7 s
+in 11 fetches during 90 s at 50 lands a second, none refused. Without the key, at a load average of 120 to 235, a cold fetch took 197 s beside the load of the tip, and one after 5,000 more lands 9 s.
+
+What stands in the way: a fetch still builds the last seconds' trees level by level, with one round trip to the stores for each level's id lists. And at a load average of 200 the deriving thread got a fifth of a core, fell behind 50 lands a second on that repository,
+and every listing was refused until it caught up. A land takes it 3.3 ms there, and about 9 ms in a backlog, where all of 8 stack samples were in the records that follow each overflow of `GitTreeEditor`.
