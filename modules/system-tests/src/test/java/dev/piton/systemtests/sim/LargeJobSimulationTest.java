@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.piton.systemtests.harness.MountSupport;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -16,6 +17,21 @@ class LargeJobSimulationTest extends SimulatorTestBase {
   private static final List<String> PATTERNS = List.of("all", "tenth", "chain");
   private static final List<String> ACCESSES = List.of("checkout", "mount", "lazy-mount");
   private static final List<String> GIT_ACCESSES = List.of("git-hint", "git-view", "git-plain");
+
+  @Test
+  void gitJobsWithoutProcessesAreRefusedBeforeTheRun() throws IOException {
+    Path trace =
+        Files.writeString(
+            scratch.getPath().resolve("git.jsonl"),
+            "{\"at_ms\":0,\"host\":0,\"op\":\"checkout\",\"paths\":[],\"via\":\"git-plain\"}");
+
+    assertThat(
+            createCommand("sim", "run", "--repository", repository, "--trace", trace)
+                .run()
+                .assertExitCode(1)
+                .stderr())
+        .contains("has Git jobs, which need --jobs process");
+  }
 
   @Test
   void everyKindOfLargeJobAgreesWithTheModel() throws IOException {

@@ -130,7 +130,8 @@ public final class LocalSimulation {
         && read.plan() != null
         && read.plan().via().isGit()) {
       throw PitonException.invalidRequest(
-          "trace=%s has Git jobs, which need --jobs process or container".formatted(options.trace()));
+          "trace=%s has Git jobs, which need --jobs process or container"
+              .formatted(options.trace()));
     }
   }
 
