@@ -70,10 +70,7 @@ class CachedRefsTest {
 
   @Test
   void loadsEveryPageAndServesAKnownTagAlone() {
-    List<Ref> tags =
-        IntStream.rangeClosed(0, RefService.MAX_PAGE_SIZE)
-            .mapToObj(index -> createRef(RefName.ofTag("v%05d".formatted(index))))
-            .toList();
+    List<Ref> tags = createTwoPagesOfTags();
 
     assertThat(RefService.listRefs(client, "refs/tags/")).isEqualTo(tags);
     long requestCount = upstream.requestCount.sum();
@@ -100,10 +97,7 @@ class CachedRefsTest {
 
   @Test
   void versionOfAFullPageDoesNotCountAsReached() {
-    List<Ref> tags =
-        IntStream.rangeClosed(0, RefService.MAX_PAGE_SIZE)
-            .mapToObj(index -> createRef(RefName.ofTag("v%05d".formatted(index))))
-            .toList();
+    List<Ref> tags = createTwoPagesOfTags();
     CompletableFuture<Void> firstGate = new CompletableFuture<>();
     nextGate.set(firstGate);
     CompletableFuture<List<Ref>> loading =
@@ -123,6 +117,12 @@ class CachedRefsTest {
   private static List<Ref> listRefsAsGit(Repository cache) {
     Long version = cache.readMain(MainRequest.ofGitListing(List.of())).refVersion();
     return RefService.listRefs(cache, "", version);
+  }
+
+  private List<Ref> createTwoPagesOfTags() {
+    return IntStream.rangeClosed(0, RefService.MAX_PAGE_SIZE)
+        .mapToObj(index -> createRef(RefName.ofTag("v%05d".formatted(index))))
+        .toList();
   }
 
   private Ref createRef(RefName name) {
