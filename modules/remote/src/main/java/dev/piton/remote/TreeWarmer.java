@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /** Keeps the Git trees of main's tip in a node's cache, until its thread is interrupted. */
 final class TreeWarmer implements Runnable {
@@ -46,16 +47,20 @@ final class TreeWarmer implements Runnable {
           && objects.getIndex().readCommit(tip.changeset()) instanceof GitObject.Commit commit) {
         int treeCount = BloblessTrees.cacheTrees(objects, CommitNode.of(commit).tree());
         if (warmSequence == 0) {
-          LOGGER.info("Cached the {} Git trees of sequence={}", treeCount, tip.sequence());
+          LOGGER.info("cached the {} Git trees of sequence={}", treeCount, tip.sequence());
         }
         warmSequence = tip.sequence();
       }
-    } catch (PitonException e) {
-      if (e.getCode() == ErrorCode.TOO_LARGE) {
+    } catch (RuntimeException e) {
+      ErrorCode code = e instanceof PitonException error ? error.getCode() : null;
+      if (code == ErrorCode.TOO_LARGE) {
         LOGGER.warn("capacity.warm_git_trees needs a larger heap: {}", e.getMessage());
         return false;
       }
-      LOGGER.debug("Could not cache the Git trees", e);
+      LOGGER
+          .atLevel(code != null && code.isTransient() ? Level.DEBUG : Level.WARN)
+          .setCause(e)
+          .log("caching the Git trees failed after sequence={}", warmSequence);
     }
     return true;
   }
