@@ -34,3 +34,13 @@ every history that no restore has continued from its end, and grants nothing fro
 
 Its bytes are only in the bucket, so either this land or a later read of the tip must wait. The land does, and fails with a 503 after 3 s. It used to wait while it held its
 admission, which is the only one for a large land, and its branch's lock. It now uploads the blob first, holding nothing. Refusing it at once and fetching in the background was not built: it only moves the wait into the client's retry.
+
+An index cannot replace that read. It could prove existence and size, but the tip would then need the bucket, for every job instead of one write. Workspaces send the bytes of every changed file,
+and `ArchiveTest.landThatSendsEvictedContentNeedsNoBucket` shows that such a land succeeds while the bucket is down. Reading the other writes found two faults, each of which now has a test:
+
+| Fault | Fix |
+|---|---|
+| A draft, which is what `piton revert` creates, read the bucket while it held its admission | It reads first, as a land does |
+| A superseded draft can land, but eviction keeps the content of open ones only. The tip then needed the bucket | Its land stores that content again |
+
+A write now reads eight blobs at a time instead of one. That was not timed.

@@ -46,6 +46,20 @@ MinIO behind a proxy that adds a round trip of 30 ms, at a load average of about
 
 Django is one range, so that is the best case: a checkout reads the blocks of several ranges one after another.
 
+`scripts/measure-bucket` repeats both through the commands, on six cores that other processes also used. The disaster lost the last 0.18, 0.30 and 0.05 s of lands, at 120 to 290 lands/s.
+The checkouts go through a host and two caches that have just started empty, to directories of 200 to 400 files of Django's first 12,000 commits. Every file had Git's SHA-1.
+
+| Load average | Median of 15, s | The first | The worst other | Over 1 s |
+|---|---|---|---|---|
+| 85 | 0.35 | 2.2 | 1.0 | 1 |
+| 124 | 0.63 | 1.6 | 1.3 | 3 |
+| 206 | 0.65 | 1.6 | 5.2 | 5 |
+| 190 | 0.64 | 2.9 | 1.7 | 5 |
+| 190 | 0.55 | 3.5 | 2.3 | 4 |
+| 140 | 0.98 | 2.8 | 2.1 | 7 |
+
+The evicted packs have only 19 MB, so later checkouts may find frames cached. The bucket's part of the time was not separated from the wait for a core.
+
 ## Next
 
 - Fetch the frames of a walk in parallel, and give cold reads an admission class.

@@ -114,3 +114,19 @@ rate of the lands, and the archive waits for them; and each tag starts new threa
 One run of Django into one store, on 20 cores at a load average of 47, without an AOT cache: main had landed within 25 s, or over 1,370 commits/s. With Git ids, the archive and 528 tags,
 the 52,329 commits took 55.7 s, or 940 a second. A clone had the source's refs and passed `git fsck --connectivity-only`. The earlier 222 s were at a load of 120, and Git ids are now derived in parallel too,
 so **no change was timed by itself**. Over half of the time is now after main's last land: the archive, and the branches of tags one after another.
+
+## Where the import waits
+
+Django with tags into one store at a load average of 110, which took 284 s instead of 56. The seconds in which the import's main thread waited, from Flight Recorder:
+
+| It waits for | s |
+|---|---|
+| The store's land of a batch of main | 94 |
+| That batch's uploads; the previous batch's check | 22; 7 |
+| Git ids, which were 10,000 changesets behind after main's last land | 23 |
+| The branches of tags, one after another: storing; converting; uploads, lookups and checks | 24; 20; 24 |
+| The archive's lookups and entries | 23 |
+
+The store used 378 CPU seconds and the import 195, of which zstd is the largest part. On 32 idle cores the generated repository, with 10,000 commits and three stores, took 30 and 41 s.
+Django has not run on an idle machine, so 1,000 commits/s remain unproven. Nothing was changed. The next steps are to send a batch while the previous one is applied, which needs its expected tip
+before the store has computed it, and to import the branches of tags side by side.

@@ -55,7 +55,7 @@ A later run with tags, on six shared cores and without an AOT cache:
 | `backup` | 24.3 s and 313 MB | 2.2 s and 89 KB: 0.09 × the time, missed |
 
 `scripts/measure-storage` ran once to its end, at scale 0.05 on six shared cores. During a compaction, which seals on more threads than routine sealing, lands fell from 867 a second before and 1,256 after to 829.
-Their p99 rose from 11.9 and 8.7 ms to 17.3, and that of reads from 8.8 and 7.3 ms to 13.8. That misses the 10%; a quiet machine has not been measured.
+Their p99 rose from 11.9 and 8.7 ms to 17.3, and that of reads from 8.8 and 7.3 ms to 13.8. That missed the 10%, and led to [pacing](sealing-pace.md).
 
 A compaction now leaves growth of under a 64th of the last range loose. Beginning a new range for it was built first, and failed the test that packs depend on main alone:
 a store that missed the compaction would have had other bounds for ever. A routine `verify` trusts unchanged files for a week, as a backup does, but still reads every upload's key for its digest.
