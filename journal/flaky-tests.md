@@ -22,6 +22,7 @@ each in its own session. A script also collected every change of leader from the
 | `SimulatorFaultsTest`: a store was dead | **The product**: [a damaged blame table](damaged-store-recovery.md#a-damaged-blame-table-stopped-the-store) | That read is gone. A simulation's failure now has the node's exit code and last lines, and keeps the logs | 1 of 5 runs of `.ci/run`; every time with aimed damage |
 | `ReplicationTest`, `MembershipTest`: "Leader stepped down", or a refusal that only the first leader was set up to give | An election timeout of 300 ms, at a load average over 100 on 20 cores | Four tests that need one leader, and test no timeout, use 3 s | 3 of 328 cases. Others still depend on the cores that `scripts/test` reserves for them |
 | `RaftClusterTest`: the emptied store was not ready in 30 s | With a threshold of 64 KiB, the leader saves two snapshots while a starved store installs one, so that store needs [another](raft-library.md), until one install is quick enough | None. The leader could postpone its saves during a transfer, but that changes the bound of the log and the return of space | At a load average near 150 it failed once. In 8 timed repetitions, a cold JVM took 37 s and over a dozen snapshots, and the others 3 to 5 s |
+| `StoreOutageTest`: a 503 after 10.4 s instead of 10 | At a load average of 233, its 600 requests took over 4 s to reach the host's handlers. Each that the host logged then ended within 8.03 s | None, since it asserts a promised time | It passed in the 8 previous runs of `.ci/run` |
 
 Three more races were found by reading: `NodeLifecycleTest` copied the directory of a running store, faults could precede a new store's record that its log is complete,
 and `RaftCluster` could choose one port twice. Two assertions named a metric that does not exist, and so always held.
