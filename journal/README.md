@@ -192,6 +192,7 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 - [Why each guarantee holds](guarantee-mechanisms.md)
 - [Independent check of the promises](independent-check.md)
 - [Independent review of the changes after 1f240f8](independent-review.md)
+- [Independent review of the feed of uploads, the ring buffer and the dated refs](feed-and-ring-review.md)
 - [Independent check of the membership and writeback fixes](membership-review.md)
 - [An independent check of workspaces, drafts, merges and mounts](workspace-and-merge-check.md)
 - [An independent check of hosted jobs and of reused workspaces](hosted-jobs-check.md)
