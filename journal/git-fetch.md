@@ -199,3 +199,12 @@ in 11 fetches during 90 s at 50 lands a second, none refused. Without the key, a
 
 What stands in the way: a fetch still builds the last seconds' trees level by level, with one round trip to the stores for each level's id lists. And at a load average of 200 the deriving thread got a fifth of a core, fell behind 50 lands a second on that repository,
 and every listing was refused until it caught up. A land takes it 3.3 ms there, and about 9 ms in a backlog, where all of 8 stack samples were in the records that follow each overflow of `GitTreeEditor`.
+
+## Small jobs beside a full clone
+
+One run at load averages of 140 to 190: a host of 256 MiB served a bare clone of Django (571,935 objects, which `git fsck --strict` accepted), while a loop made small jobs on it. In ms, as p50; p90; maximum:
+
+| | Before, 30 jobs | During, 327 | After, 30 |
+|---|---|---|---|
+| `piton checkout` | 52; 88; 103 | 50; 82; 185 | 40; 57; 73 |
+| A clone of a view | 260; 359; 597 | 281; 427; 942 | 213; 374; 456 |

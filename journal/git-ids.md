@@ -67,6 +67,9 @@ AOT caches, on 32 cores that all nodes and the 256 writers shared. The commit af
 
 Two baseline runs were disturbed. Against the other one, the rate is 13 to 20% lower, and some of that may be the longer waits. The derivation's lag at these rates was not recorded.
 
+A later comparison used one build with and without the deriving threads: three stores, 50 lands a second for 20 s, alternately, at load averages of 110 to 230. The p50 was 20.0, 26.7, 19.3, 12.6 and 19.2 ms with them,
+and 20.5, 10.8, 15.2, 17.1 and 7.7 without; no run with them ended with a lag. That neither shows nor excludes a cost, and needs an idle machine. An attempt on one gave nothing, because an import waits for derivation and so never ended in the build without it.
+
 `show` must work from the caches in an outage, so it waits 3 s for the id, and then 0.25 s for as long as lookups fail.
 
 ## Imports
