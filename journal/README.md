@@ -203,6 +203,7 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 - [Independent check of caches, hosts and changed tests in 0.7.0](host-check-0.7.0.md)
 - [Independent check of parallel Git ids, pruning and early sealing](git-and-pruning-check.md)
 - [Independent check of `sideband-all`, the order of mounts and the Raft connector](framing-and-mount-order-check.md)
+- [Independent check of the promises through every interface](every-interface-check.md)
 - [Clones of a long history wait in turn](clones-wait-in-turn.md)
 - [The upgrade from 0.6.0, and the earlier reproductions](upgrade-check-0.7.0.md)
 - [The manual: what it keeps, and why it exceeds 35,000 words](manual.md)

@@ -29,6 +29,11 @@ sends `TimeoutNow` at once. A slowdown to 700 ms falls between the two, and stal
   report still said 40. The futile transfer stopped lands for 2 s, and its `TimeoutNow` arrived after the heal and caused an election. A silent peer now counts only if no quorum is heard; the stall is 0.2 s.
 - **Sampling every peer every 100 ms** cost five idle stores about 0.09 cores. A follower within 10 ms of a quorum now samples once a second.
 
+## Later stalls through proxies
+
+At load averages of 16 to 45, the leader's region's own longest gap after the heal was 0.1 to 0.3 s, or 2.7 to 3.1 s with the start of its JVMs. Round trips of 40, 90 and 140 ms gave stalls of 1.1 to 1.4 s.
+[With dropped packets](every-interface-check.md#stalls), the stalls are longer.
+
 ## Bulk data
 
 | Case | Change | 0.6.0 | Now |
