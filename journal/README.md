@@ -206,6 +206,7 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 - [Independent check of the promises through every interface](every-interface-check.md)
 - [Clones of a long history wait in turn](clones-wait-in-turn.md)
 - [The upgrade from 0.6.0, and the earlier reproductions](upgrade-check-0.7.0.md)
+- [Release 0.7.0: timings against earlier versions, reproductions, fixture and upgrade](release-0.7.0.md)
 - [The manual: what it keeps, and why it exceeds 35,000 words](manual.md)
 - [Design review](design-review.md)
 - [The duration of the checks](test-duration.md)

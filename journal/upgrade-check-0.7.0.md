@@ -1,5 +1,7 @@
 # The upgrade from 0.6.0, and the earlier reproductions
 
+[The checks of the release](release-0.7.0.md) repeat and complete these.
+
 ## A running deployment
 
 A deployment of 0.6.0 had 3 stores, 2 caches of each tier and 2 hosts, all on one machine at a load average of 70 to 130. It was upgraded once, by the steps of the
