@@ -1,6 +1,6 @@
 # N15. A node is healthy before its socket exists
 
-Found by the lead, in a system test on a loaded machine (a model). `HostedFaultsTest` restarted a host cache, waited for `/healthz` on its port, and
+Found by a model, in a system test on a loaded machine. `HostedFaultsTest` restarted a host cache, waited for `/healthz` on its port, and
 resumed a job. The job could not connect to the unix socket.
 
 ## Cause

@@ -1,7 +1,7 @@
 # Independent check of the core of 0.7.0
 
 **Problem.** The cluster version, `piton cluster init`, reads of main on a follower, stores in three regions, Git ids and the caches' disk were all new. A model that wrote none of
-that code read it, recorded clients under faults, and checked the record against the brief, `guarantees.md`, `regions.md` and `git.md`. It then wrote the fixes, which nobody else has reviewed.
+that code read it, recorded clients under faults, and checked the record against the requirements, `guarantees.md`, `regions.md` and `git.md`. It then wrote the fixes, which nobody else has reviewed.
 The machine's load average was 20 to 250 on 32 cores, so only the loss of a region was timed.
 
 ## Promises and checks

@@ -95,7 +95,7 @@ within 1.4 s. This repeated the recorded check only, not the review.
 
 ## Second check, of every promise
 
-A model that wrote none of the code listed the promises of the brief and of docs/, and looked for each one's evidence. Where
+A model that wrote none of the code listed the promises of the requirements and of docs/, and looked for each one's evidence. Where
 that was absent or only a unit test, a Python client with its own model of main recorded requests and answers. That client
 is not in the repository. **The checked commit is `183216a`**; the client's figures in the table are from `bf6c413`, and those of the interrupted backup from `0ae5c71`.
 The client ran again at `183216a`, without that case: 4,597 lands, 11 faults, two restores and no violation. The machine was
@@ -316,7 +316,7 @@ No run was repeated. Two were not clean:
 
 ## Fifth check, for 0.2.0
 
-A model that wrote none of this release, except for the [upgrade's fixes](rolling-upgrade.md) and `b2e9220`, listed the promises of the brief and of docs/guarantees.md and
+A model that wrote none of this release, except for the [upgrade's fixes](rolling-upgrade.md) and `b2e9220`, listed the promises of the requirements and of docs/guarantees.md and
 recorded the runs below. **No run had a loss or a wrong answer. One run failed, on `explicit-failure`.** The only run at `2bf3031` is that one, and later commits were not checked.
 Each run had 8 cores of a shared machine, whose load average was 8 to 267 on 32 cores.
 

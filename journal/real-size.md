@@ -29,7 +29,7 @@ The store was still deriving blame and sealing packs. Blame advanced by about 2 
 ## The whole tip
 
 Git, a store and two caches need four copies, and the machine had 60 GB of disk. So Git's copy and the central cache were on tmpfs, and the store and the region cache on the disk. Nothing limited the page cache, so this run shows what grows with
-the size, and not what a disk costs. One run at `185e6306`, on `--scale 100 --commits 300 --seed 3101`: 2,999,988 files, 35.8 GB before compression and 19 GB in Git's packs, a little under the brief's 22.
+the size, and not what a disk costs. One run at `185e6306`, on `--scale 100 --commits 300 --seed 3101`: 2,999,988 files, 35.8 GB before compression and 19 GB in Git's packs, a little under the required 22.
 Servers had heaps of 6 GiB, and the host 256 MiB and 400 MB of disk. Other work kept the load average at 13 to 55. [Performance](../docs/performance.md#the-real-tip) has the jobs.
 
 | Step | Time | Size |

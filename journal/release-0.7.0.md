@@ -60,7 +60,7 @@ Six of those needed a change, and six others also had runs that failed on the lo
 `0.7.0.zip` has the formats of `d4098b71`. It takes 384 KB against 182 for 0.6.0; most of the difference is a second repository, with packs and a bucket.
 
 - **A latent flake.** `/v1/show` gives null for `git_id` and a draft's `state` if their lookup exceeds 3 s, or 250 ms after a failure, and the fixture compares whole responses.
-  Both the recording and the comparison now wait for those fields. This was found by reading, not by a failure. My first condition forgot that a changeset of a release branch has neither sequence nor state.
+  Both the recording and the comparison now wait for those fields. This was found by reading, not by a failure. The first condition forgot that a changeset of a release branch has neither sequence nor state.
 - **The bucket had no checkpoint,** since a leader uploads its whole log instead while it has it. The writer now damages the first segments and restarts the store, whose scrub uploads one. All later entries stay in the log.
 - **Cost.** The new archive added 138 s to the class's 839, at a load of about 170. Restores took 280 s of that total, each onto a cluster of ten nodes. Now only the oldest backup gets one, and the others one store.
 - Its tests passed on 20 cores, on 2, and with the clock 400 days ahead.

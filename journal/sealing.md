@@ -18,7 +18,7 @@ and gets the objects by id from any store, whether that has them loose, in other
 
 | Choice | Reason |
 |---|---|
-| Seal what a range *replaced*, less its last root | The tip is never copied, and is read as before. Sealing what a range *added* would store the tip twice: 22 GB of the brief's 90 |
+| Seal what a range *replaced*, less its last root | The tip is never copied, and is read as before. Sealing what a range *added* would store the tip twice: 22 GB of the required 90 |
 | The deletion of loose copies takes its ids from the recorded pack's content | One pass is both a second read-back and the way to resume after a crash |
 | When the last range is written again, its old packs are compared with the new ones object by object | A revert can return an object to the last root, so that the new packs lack it while it has no loose copy. It is copied back |
 | Frames of 256 KiB for trees | Walks read trees one after another. Django's packs and indexes take 73.5 MB this way, without the tip; the format's benchmark had 75 MB with 4 MiB frames and the tip |
@@ -65,7 +65,7 @@ a store that missed the compaction would have had other bounds for ever. A routi
 | Obstacle | Next step |
 |---|---|
 | Git's original trees and commits, which the archive keeps as uploads, are never sealed | Add the archive's blobs to a range |
-| A miss reads one block of each range's index: 1,800 after five years of the brief's load | Merge the indexes of full ranges |
+| A miss reads one block of each range's index: 1,800 after five years at 40,000 lands a day | Merge the indexes of full ranges |
 | A day's range has few versions of each file in a large repository | Seal a month's ranges again as one. The replacement of the last range is already that operation |
 | A repair stores a damaged range loose before it seals it again, which can take 14 times its space | Seal in the repair |
 

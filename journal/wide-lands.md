@@ -71,7 +71,7 @@ a paused central or region cache, or a partitioned region. No job failed, and ev
 | The central cache relays an event before it indexes the paths | 272; 172 |
 | Both | 413; 104 |
 
-**A feed that is 500 changesets behind,** as [after a heal](heal-of-a-region.md), still gets one truncated event. I stopped the feed and the checkouts for 10 s, with lands of 6 files, and then resumed both.
+**A feed that is 500 changesets behind,** as [after a heal](heal-of-a-region.md), still gets one truncated event. The feed and the checkouts stopped for 10 s, with lands of 6 files, and then resumed.
 The first round of each variant is left out, since the compilers were still running.
 
 | | Checkouts over 100 ms, of 1,500 | Mean |
@@ -86,6 +86,6 @@ Uploads in the feed do not change what a lagging reader gets, so the heal was no
 ## What stands in the way
 
 - **The land's event still takes 130 to 350 ms to reach the region,** and a job waits only 100 ms for the feed. The store and each cache in turn decode the 5,000 paths, for 30 to 140 ms each on these cores.
-- **While the trees arrive, the median checkout takes up to 100 ms instead of 10,** for about 0.7 s. The caches parse 13,000 trees, and the store and the central cache compete for two cores. I did not separate the two.
+- **While the trees arrive, the median checkout takes up to 100 ms instead of 10,** for about 0.7 s. The caches parse 13,000 trees, and the store and the central cache compete for two cores. The two were not separated.
 - **Not measured:** a feed across regions. A tip overtakes only the uploads that are not yet in the socket, so on a slow link it can wait behind a few MB.
 - A land past the byte budget, or of a draft whose blobs preceded a cache's subscription, is loaded on request as before.
