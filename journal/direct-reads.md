@@ -52,7 +52,7 @@ Without the heap's option, G1 had shrunk 1 GiB to 308 MB around 115 MB of live d
 
 ## Results and rooflines
 
-`sim bench --sections caches` at `915910a7`, on seeds that no tuning had used. [The manual](../docs/performance.md#caches) has the ranges of the first column, whose method is that of the earlier figures.
+`sim bench --sections caches` at `915910a7`, on seeds that no tuning had used. The first column has the method of the earlier figures.
 The benchmark now fills the page cache itself for the rows that name it, since one fetch no longer does.
 
 | | Three runs side by side, 10 cores each of an idle machine | Two runs on 4 cores of a busy one, with small binaries | Required |

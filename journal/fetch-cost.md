@@ -52,3 +52,54 @@ The benchmark now reports it as `jit_percent`, and still counts it. It also repe
 
 The day's lands take seconds, and those, the large checkouts and the misses invalidate compiled code. In a profile of the first pass, C2 had 26% and the search index 6%. The indexer pauses for up to 5 s, so the wait for an idle node misses it.
 Compaction had under 1%.
+
+## Results
+
+`75e733cd` on the idle machine of family 25, with the new seed 582209 and no AOT caches. [The manual](../docs/performance.md#caches) has the other rows.
+
+| Three runs side by side, 10 cores each | Runs | Required |
+|---|---|---|
+| Fetches per region CPU second from the device; the compilers had 4% | 707, 703, 681 | **700: missed once,** by 3% |
+| The same, repeated; from the page cache | 711, 658, 696; 710, 783, 733 | |
+| TLS alone | 1,904, 2,366, 1,762 | |
+| After a day of lands: the first 3 s, of which the compilers had 15 to 23%; later | 212, 262, 267; 504, 628, 583 | **700: missed** |
+| A cold checkout across 80 ms; its bound, s | 2.25, 2.04, 1.79; 2.40, 2.68, 2.64 | Met |
+
+**The rise from 505 to 546 is no gain of this work,** which changed nothing in the node. The seed and the hour differ, other parts of the caches have changed, and TLS alone is 14% faster in the mean. The two commits were not timed together.
+A fetch takes 1.4 ms, against 0.5 to 0.6 for TLS, the socket and the read. An aged cache reads 10% more bytes from the device, and costs 5 to 41% more also in its later pass.
+The first pass was slower than the earlier 310 to 369. Its compilers explain only a part, and it was not profiled on this machine.
+
+### Against earlier releases
+
+**Cold checkouts of 30,000 files are 21 to 25% worse than in 0.6.0, against a limit of 10%. The compilers are not the cause.** `sim bench --sections cold --executable`, both at once on 16 cores each.
+The repository had 500 commits instead of 10,000, to shorten the import.
+
+| Per region CPU second | 0.6.0 | 0.7.0 |
+|---|---|---|
+| As reported | 339, 364, 339 | 266, 286, 255 |
+| The compilers' share, % | 11, 11, 6 | 7, 8, 6 |
+| Without them | 380, 410, 363 | 285, 310, 272 |
+
+On 4 cores of family 26, two region caches of one cluster were level: 405 and 443 for 0.6.0, 478 and 466 for 0.7.0. 0.6.0 served this repository from its heap. 0.7.0 reads the page cache, copies twice more and computes a CRC,
+which is the kind of work that family 25 does slowly. **That cause is a guess:** the gap is 0.8 to 1 ms, and no profile of this row exists on that machine. That profile is the next step.
+
+**A local checkout's tail shows no consistent gap.** The [original run](three-regions-faults.md), with a new seed. A p99 is the fourth slowest of 330 to 347 checkouts, and those are mostly the largest, of 2 to 5 MB.
+
+| p50; p99, ms | 0.6.0 | 0.7.0 |
+|---|---|---|
+| In turn on 32 cores, at `374a3173`. The output of a second run of 0.6.0 was lost | 14.3; 33 | 13.3; 29 and 14.9; 32 |
+| Both at once on 16 cores each | 13.5; 29 and 14.7; 40 | 14.2; 39 and 14.7; 36 |
+| The same, while the machine waited 388 s for the hypervisor | 95; 317 | 19; 194 |
+
+The earlier 89 and 53 ms came from the two pairs that had waited for the hypervisor.
+
+**Lands are 9 to 13% slower than in 0.2.0.** 256 writers land one file of 1 KB at depth 10 on three stores: first by `POST /v1/land` for 6 s after 8, and then by each release's `sim bench --deployment`.
+0.2.0 ran first in both pairs, and there was no time for a third. [An earlier comparison](write-rate.md#results) had equal medians.
+
+| Lands/s on 32 cores | 0.2.0 | 0.7.0 |
+|---|---|---|
+| JSON | 12,299; 13,699 | 10,689; 12,459 |
+| SDK | 10,994; 11,764 | 9,547; 10,239 |
+
+The largest new cost is the derivation of Git ids. With the whole cluster on 4 saturated cores, one run each, a JSON land took the three stores 2,189 µs against 1,481. Of the difference, the threads for Git ids had 234, request threads 102,
+the collector 93, blame 92 and the compilers 90. No run had the derivation switched off, so its share of the lost rate is not measured.
