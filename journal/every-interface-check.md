@@ -1,7 +1,7 @@
 # Independent check of the promises through every interface
 
 **Problem.** The earlier checks of 0.7.0 each covered one area, and cut links with TCP proxies, which lose no packet. Feeds, Git's refs, a host's content and sealing changed after them.
-A model that wrote none of the product listed the promises, recorded clients under faults, and checked the record. **It found no lost write and no wrong answer. The 2 s after a region's loss were exceeded in 6 of 61 losses.**
+A model that wrote none of the product listed the promises, recorded clients under faults, and checked the record. **It found no lost write and no wrong answer. The 2 s after a region's loss were exceeded in 8 of 70 losses.**
 
 ## Method
 
@@ -77,6 +77,14 @@ In three of those four cases, the remaining regions were 140 ms apart. After a h
 With proxies, a leader that cannot receive had always stalled main for 1.0 s. With lost packets, its handover varies. The successor lost its election in two of the twelve cases whose logs were read, and main stalled for 2.1 and 2.4 s.
 Probably it lacked an entry that TCP had still delivered to another store, which then waits for a whole election timeout. That store could start its pre-vote at once, and save about 0.5 s.
 This was not built: on a saturated machine the same rule could depose a leader that has just won. The guarantees now state the measured limit.
+
+## A last run, on a quieter machine
+
+A twelfth run, on `7971db17` at load averages of 56 to 85, is not in the tables above. It had 14 episodes, 25,581 operations and no violation, also through graceful restarts.
+It lost the leader's region nine times, with unequal round trips, and stalled for 0.6 to 2.7 s. Two stalls exceeded 2 s, so **load alone does not explain them**:
+
+- 2.1 s after a kill, 6 s after the previous election. The cause was not established.
+- 2.7 s with a leader that could not receive. It started no handover, and stepped down after 1 s; the others, 140 ms apart, then needed 1.4 s. Their reported times to a quorum may still have included the cut that had ended 3 s earlier.
 
 ## Reports that were no wrong answer
 
