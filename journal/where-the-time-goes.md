@@ -8,6 +8,7 @@ One machine shares its page cache, its disk and its cores among all tiers, and i
 2. On the same: can a host run its share of the large jobs at all, and what do they do to the small ones?
 3. On 1,000 machines: at the full fan-out, is the limit the hosts' core, the region caches' cores, their disks, or a few slow machines?
 4. On 60 hosts: do [the order of a host's jobs](shortest-job-first.md) and cheaper mounts hold the small jobs' tail on a real one-core machine, where the kernel's work and the network share that core? Does a region recover from a heal when TCP has backed off?
+5. On 1,000 machines, for the whole 10 minutes of the peak: do the region caches hold at the target's load, which is twice that of any earlier run, and does every job pass the check?
 
 ## The run on 500 machines
 

@@ -95,3 +95,8 @@ Samples of a leader's CPU time without its compilers, with 128 writers at a load
 
 Eight such cores need 555 µs for each land, half of today's, and no single change gives over a sixth. Not built: one request for many lands from a central cache, which would remove most of the first row, and deriving Git ids on followers only.
 A cache of base changesets would save 4% of the benchmark's drafts, but only because they all share one base.
+
+## Beside reads, in three regions
+
+The question for separate machines: when 5,000 clients write as fast as five stores in three regions let them for 5 minutes, what happens to the jobs that read main? Every cache's feed then carries a hundred times the peak's lands.
+On one machine the writers, the stores and the jobs would compete for the same cores, which would hide the answer.
