@@ -100,3 +100,34 @@ A cache of base changesets would save 4% of the benchmark's drafts, but only bec
 
 The question for separate machines: when 5,000 clients write as fast as five stores in three regions let them for 5 minutes, what happens to the jobs that read main? Every cache's feed then carries a hundred times the peak's lands.
 On one machine the writers, the stores and the jobs would compete for the same cores, which would hide the answer.
+
+One run at `e8ecd7ff`: five stores of 8 cores, 2+2+1 and 80 ms apart, 300,000 files, and 30 hosts with the peak's small jobs. Four machines in the leader's region had 1,250 writers each: two made lands for 360 s, and two drafts for 300 s.
+
+| | Writes/s | Worst minute; best | p50, s | p99 | Checked |
+|---|---|---|---|---|---|
+| Lands, first machine | 593 | 120; 1,473 | 1.4 | 18 | All 217,012 |
+| Lands, second machine | A writer was refused until the benchmark gave up, after 231 s | | | | None |
+| Drafts | 675 and 809 | 143 and 179; 1,126 and 1,456 | 1.2 to 1.3 | 11 to 14 | All 453,008 |
+
+| The hosts' jobs, in the host cache | Small checkout: p50; p99, ms | Failed | Land: p50; p99 | Failed |
+|---|---|---|---|---|
+| Before, just after large jobs | 97; 314 | 0 | 178; 318 | 0 |
+| 5,000 writers | 116; 526 | 0 | 1,654; 7,064 | **43%** |
+| 3,750 writers, once that machine had stopped | 200; 703 | 0 | 1,758; 4,038 | 2% |
+
+**Reads held, and writes collapsed: 14,400 is missed by a factor of about 6.** With more writers than the 4,096 writes that a leader admits, it [spends its time refusing them](write-overload.md). The hosts' lands had the writers' subject, so they had no share of their own.
+The hosts' histories were not checked, since the checker knows only a trace's lands.
+
+Trials on nine machines, each of 80 to 130 s from cold JVMs, settled nothing. The hypervisor withheld between 0 and 48% of the leader's cores, and that decided the result:
+
+| 5,000 writers of lands | Lands/s | Refusals/s | Withheld, % |
+|---|---|---|---|
+| Unchanged | 1,224; 3,724 | 3,604; 780 | 16; 1 |
+| Rejections interleaved with starts | 5,166 | 82 | 0 |
+| The benchmark repeats after 1 s instead of 0.5 | 5,846 | 59 | 0 |
+| A write's hedge timed from its first attempt | 236 | 3,575 | 48 |
+| All three | 1,967; 2,505 | 2,042; 1,999 | 6; 31 |
+
+With half of the writers on drafts, 512 unapplied entries instead of 16, 64 appends in flight, an earlier pause of blame, and no hedges at all gave 1,900 to 2,900 writes a second, against 3,300 unchanged. My guess that hedges caused it was wrong.
+
+**A first attempt was lost to my own diagnosis.** `jcmd Thread.dump_to_file`, repeated six times, crashed four of the five stores, in the snapshot of a virtual thread on JDK 25.0.3. A flight recording did no harm.
