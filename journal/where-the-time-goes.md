@@ -13,7 +13,7 @@ One machine shares its page cache, its disk and its cores among all tiers, and i
 ## The run on 500 machines
 
 **1,000 machines were refused: 500 was the most available.** So there were 474 one-core hosts at the full load per host, three more that brought the merges to 50 a second, and all 126 server cores.
-The shared caches thus had half of the target's load. One run at `19ae0f7b`, of 400 s and 1,036,834 jobs, on 300,000 files with a new trace seed. [Performance](../docs/performance.md#real-machines) has the setup.
+The shared caches thus had half of the target's load. One run at `19ae0f7b`, of 400 s and 1,036,834 jobs, on 300,000 files with a new trace seed. The setup was that of [the last run](../docs/performance.md#real-machines), but with 24 cores of stores and 84 of region caches.
 The machines' SHA-256 rates differed by a factor of 2, and their network is a user-space tunnel that adds at least 2 ms a hop.
 
 A job's time runs from when it was due. The limit of a read of main is the 80 ms between regions and three hops; a small job's files overlap with it.
@@ -127,11 +127,55 @@ Without large jobs, the slowest 1% waited 79 ms for their turn and computed or w
 
 The 5 s of slow lands after a heal did not recur: the other regions' median was above 500 ms in one second of the first run, and in none of the second. The healed region's own reads were normal after 4 s and about 2 s ([causes](heal-of-a-region.md)).
 
+## The peak for 10 minutes
+
+**1,000 machines were refused again,** so the fifth question has an answer only by proportion. One run on 500 at `d4098b71`, of 1,575,867 jobs; [the manual](../docs/performance.md#real-machines) has its setup and figures.
+For 110 s, two of each region's four caches were slow or cut off, which left 13.2 hosts for each core of the others. 972 hosts on 90 cores would have had 13.5.
+
+**Its tail is worse than that of `19ae0f7b`: 610 ms against 194 alone, and 3.7 s against 1.7 beside large jobs.** Large jobs' median fell from 2.6 to 1.8 s. With only small jobs, the median host was 23% busy, as before, but eight were 54 to 87% busy.
+On those, everything cost two to four times as much: the node, the jobs' processes, the simulator and the network tunnel. The last two do the same work on every host, whatever the node does, so I take the machines for the cause. No run of both versions on the same machines confirms that.
+Their rates of SHA-256 were ordinary, so that test does not find such machines.
+
+| Hosts | Count | Small checkout alone: p50; p90; p99, ms | Beside large jobs | At the load of 1,000 machines | Large job: p50; p99, s |
+|---|---|---|---|---|---|
+| All | 477 | 112; 150; 619 | 125; 258; 3,716 | 148; 460; 9,394 | 1.8; 374 |
+| Without those eight | 469 | 112; 146; 267 | 125; 236; 987 | 146; 419; 1,271 | 1.7; 157 |
+| The hypervisor withheld at most 2% | 280 | 110; 137; 195 | 122; 200; 629 | 141; 368; 980 | 1.5; 67 |
+
+These rows include checkouts by id. In the host cache, on all hosts:
+
+| ms | Limit | Half done | 90% | 99% | Last | Up to 90%: admission; main; upstream; the job; the core | The slowest 1% | Of those, on 5% of the hosts |
+|---|---|---|---|---|---|---|---|---|
+| Small checkout, alone | 86 | 105 | 138 | 466 | 32,207 | 2; 57; 9; 6; 30 | 841; 8; 286; 286; 1,156 | 98% |
+| One file, alone | 86 | 102 | 129 | 204 | 11,271 | 0; 96; 0; 0; 2 | 217; 544; 30; 0; 214 | 85% |
+| Land request, alone | 166 | 194 | 253 | 457 | 2,644 | 0; 0; 173; 0; 8 | 31; 0; 609; 3; 73 | 70% |
+| Small checkout, beside large jobs | 86 | 114 | 230 | 2,848 | 32,376 | 5; 45; 15; 12; 42 | 2,838; 2; 781; 611; 3,040 | 100% |
+| The same at the load of 1,000 machines | 86 | 138 | 435 | 3,526 | 36,022 | 6; 31; **63**; 10; 47 | 2,811; 4; 1,287; 440; 4,378 | 100% |
+| Checkout of over 5 MB | 590 | 1,912 | 13,800 | 86,271 | 370,454 | 1,044; 0; 40; 246; 1,394 | 130,356; 1; 1,463; 825; 57,793 | 100% |
+
+| % of the cores | User; kernel | The node; jobs; simulator and inspector; sending | Disk | Hypervisor | Idle | Busy: p50; p90; last |
+|---|---|---|---|---|---|---|
+| Hosts, small jobs | 11; 14 | 9; 6; 7; 1 | 1 | 4 | 71 | 23; 28; 87 |
+| Hosts, with large jobs | 29; 36 | 29; 20; 7; 2 | 4 | 4 | 27 | 63; 86; 96 |
+| Region caches, with large jobs | 20; 17 | 27; 0; 0; 5 | 0 | 19 | 44 | 48; 57; 57 |
+| Central caches | 18; 14 | 24; 0; 0; 5 | 0 | 18 | 50 | 39; 43; 43 |
+| Stores | 18; 13 | 23; 0; 0; 5 | 0 | 12 | 57 | 27; 39; 39 |
+
+- **Region caches hold at the target's load for each core, with no slack.** In two regions the hypervisor withheld over 60% of one of the two healthy caches. Hosts moved away from it, and the other was 71 to 82% busy. The mean wait for upstream data rose from 15 to 63 ms.
+- **[Wide lands](wide-lands.md) no longer show** while three caches of a region are healthy: the small checkouts' median stayed within 97 to 113 ms in each second after one. With two, it reached 265 ms.
+- **The leader's region was cut off for 10 s.** Lands stalled for 1.7 s. In the other regions the median job took 1.0 s in the first second, 0.4 in the next, and was normal after that, also through the heal. The healed region's median was normal about 2 s after its first responses.
+- **Replaced hosts.** 211 were replaced, in 9 s at the median. In their first 30 s, a small checkout's median was 132 ms, and 6% failed. A replacement waits for the host's large jobs, for up to 236 s, and the jobs that were due meanwhile then arrive at once.
+
+### The check of that run
+
+Six promises held. **`explicit-failure` did not:** 543 jobs had neither a result nor an error 2 minutes after the load ended. All were on five of the eight slow hosts.
+154 were large jobs, some due 8 minutes earlier. A large job waits its turn, and a host that small jobs nearly saturate gives it almost none. The other 389 were on one host, and probably waited behind a replacement that waited for such jobs.
+A host should refuse a large job whose wait it cannot bound, so that the CI system can move it. That is not built: it needs an estimate of a mount's work, which is unknown until the job reads. Outside the cut, 3,716 jobs failed, on 24 hosts.
+
 ## What stands in the way
 
 - A host spends a third of its core in the kernel, on creating and deleting files and on lookups through overlayfs and FUSE, and a quarter in a JVM whose profile is flat. [Fewer FUSE requests](mount-cpu.md) were not possible or gained nothing,
   and the second hash guards against a wrong answer.
-- A wide land reaches the caches after main has moved to it.
 - The simulator and its inspector take 8% of each host, most of it at idle priority, and their deletions are charged to no job.
 - Nothing moves a job from a busy host. Only the CI system's scheduler could.
 - Each store spends about a core at 50 lands a second, [mostly on waking threads](three-regions-tail.md#a-stores-processor-time) for reads of main.

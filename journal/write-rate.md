@@ -115,7 +115,7 @@ One run at `e8ecd7ff`: five stores of 8 cores, 2+2+1 and 80 ms apart, 300,000 fi
 | 5,000 writers | 116; 526 | 0 | 1,654; 7,064 | **43%** |
 | 3,750 writers, once that machine had stopped | 200; 703 | 0 | 1,758; 4,038 | 2% |
 
-**Reads held, and writes collapsed: 14,400 is missed by a factor of about 6.** With more writers than the 4,096 writes that a leader admits, it [spends its time refusing them](write-overload.md). The hosts' lands had the writers' subject, so they had no share of their own.
+**Reads held, and writes collapsed: 14,400 is missed by a factor of 6 to 7.** With more writers than the 4,096 writes that a leader admits, it [spends its time refusing them](write-overload.md). The hosts' lands had the writers' subject, so they had no share of their own.
 The hosts' histories were not checked, since the checker knows only a trace's lands.
 
 Trials on nine machines, each of 80 to 130 s from cold JVMs, settled nothing. The hypervisor withheld between 0 and 48% of the leader's cores, and that decided the result:
