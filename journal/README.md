@@ -100,6 +100,7 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 
 - [The HTTP server and the database](libraries.md)
 - [Admission control](admission-control.md)
+- [More writers than the leader can serve](write-overload.md)
 - [One deadline, and requests that wait without a slot](request-deadline.md)
 - [Writing archives](archive-format.md)
 - [Compressed archives](archive-compression.md)
