@@ -56,5 +56,5 @@ clients' extra attempts drive the loop; the second, that the dispatcher's own ti
 
 ## Decision
 
-The timeout stays at 1 s: 5 s alone trades one loss for another. The next step is 5 s together with a client that probes the node
+The timeout is 5 s, which accepts the cost of the hedges to avoid the collapse. The next step is a client that probes the node
 of an overdue write, and hedges only if that probe is overdue too. It needs the failover tests, and a run on separate machines.
