@@ -56,5 +56,5 @@ clients' extra attempts drive the loop; the second, that the dispatcher's own ti
 
 ## Decision
 
-The timeout is 5 s, which accepts the cost of the hedges to avoid the collapse. The next step is a client that probes the node
-of an overdue write, and hedges only if that probe is overdue too. It needs the failover tests, and a run on separate machines.
+The timeout stays at 1 s. Commit `cfc302b3` has 5 s, with its test. It avoids the deep collapse, but costs 20 to 30% at a lower overload, and has not run on separate machines.
+The next step is that timeout with a client that probes the node of an overdue write, and hedges only if that probe is overdue too.

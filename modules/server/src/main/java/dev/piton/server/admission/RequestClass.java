@@ -6,7 +6,7 @@ import java.time.Duration;
 import java.util.Locale;
 
 /**
- * The kinds of request, in the order of scheduling weight. Each has its own slots and queue. A
+ * The kinds of request, in the reverse order of shedding. Each has its own slots and queue. A
  * request starts in its route's class, and moves to a miss class or to {@link #LARGE} when it turns
  * out to be one, so that it does not delay small cached reads.
  */
@@ -15,11 +15,8 @@ public enum RequestClass {
   READ(64, Duration.ofSeconds(2)),
   /** A {@link #READ} that needs the upstream for more than main. */
   READ_MISS(32, Duration.ofSeconds(2)),
-  /**
-   * Lands and drafts. Only the leader can serve one, so a rejected write returns to the same queue,
-   * at its end. The long timeout avoids that work; see journal/write-overload.md.
-   */
-  LAND(16, Duration.ofSeconds(5)),
+  /** Lands and drafts. */
+  LAND(16, Duration.ofSeconds(1)),
   /** Archives, fetches, uploads and listings. */
   BULK(8, Duration.ofMillis(500)),
   /** A {@link #BULK} request that needs the upstream for more than main. */

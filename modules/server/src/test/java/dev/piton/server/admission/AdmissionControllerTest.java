@@ -87,7 +87,7 @@ class AdmissionControllerTest {
     controller = AdmissionController.start(createLimits(1, 100, Duration.ZERO));
     List<RequestClass> rejectedClasses = new CopyOnWriteArrayList<>();
     List<CompletableFuture<?>> rejections = new ArrayList<>();
-    List<RequestClass> expected = List.of(RequestClass.QUERY, BULK, READ, RequestClass.LAND);
+    List<RequestClass> expected = List.of(RequestClass.QUERY, BULK, RequestClass.LAND, READ);
     for (RequestClass requestClass : expected) {
       submitRequest(requestClass, "ci").awaitDecision();
     }
