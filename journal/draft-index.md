@@ -136,3 +136,18 @@ Each row below is 200 consecutive pages over HTTP, through a host and two caches
 | Two directories and a subject, open | Under 1 | 18 ms | 31 ms |
 | 400 directories, landed | 100 | 13 ms | 21 ms |
 | 400 directories, open | 11 | 19 ms | 33 ms |
+
+The slowest page took 47 ms. The first request of a new client, to caches that had just started without an AOT cache, took 0.6 s.
+Of the million drafts, about 1,100 were open and the rest landed. A store that migrates a million drafts starts after 2.5 minutes.
+
+## Whole commands
+
+At version 0.2.0. Medians in ms of whole commands through a warm host with three stores, with the worst run in parentheses. Git has one branch for each draft in a
+local bare repository with packed refs. They alternated 21 times on a shared 32-core machine, at a load average of 68 to 87.
+
+| Command; Git's | pytest, 731 files, 100 open drafts | Git | Generated, 89,584 files, 10,000 open drafts | Git |
+|---|---|---|---|---|
+| `drafts -n 100`; `for-each-ref --sort=-committerdate --count=100` | 15 (23) | 5 (6) | 15 (51) | 77 (106) |
+| `drafts`; the same without `--count` | 15 (21) | 5 (5) | 320 (417) | 100 (128) |
+| `drafts --paths`; `diff --name-only main...BRANCH` | 9 (20) | 5 (6) | 8 (32) | 5 (6) |
+| `abandon`; `push :BRANCH` | 16 (21) | 23 (26) | 13 (41) | 45 (59) |

@@ -107,3 +107,18 @@ land. Their ids then differ, so update such a mirror with `git fetch` from Piton
 
 A stream with submodules begins with a commit that lists their ids, so that Git accepts an id which is also that of a blob or a tree.
 No ref reaches it: `git fsck` calls it dangling, and `git gc` removes it.
+
+## Timings of renames and file lists
+
+At version 0.1.0. Medians in ms of whole commands through a warm host, with the worst run in parentheses, beside `git --first-parent` on a local clone
+without a commit-graph. They alternated 21 times (3 for `--follow` on Git's repository) on a shared 32-core machine, at a load average of 15 to 28.
+
+| Command | pytest, 7,979 changesets | Git | Git's repository, 24,652 | Git | 100,000 files, 200,000 changesets | Git |
+|---|---|---|---|---|---|---|
+| `log -n 50 --name-status` | 28 (66) | 13 (26) | 36 (98) | 24 (27) | 21 (47) | 18 (21) |
+| `log -n 1000 --name-status` | 87 (132) | 82 (96) | 107 (159) | 243 (278) | 60 (94) | 148 (171) |
+| `log --follow FILE` | 65 (88) | 419 (460) | 39 (51) | 7,441 (7,660) | 11 (13) | 2,412 (2,776) |
+| `show --rev git:COMMIT` | 10 (14) | 7 (9) | 9 (11) | 8 (9) | 8 (13) | 7 (7) |
+| `diff -M` of the largest move | 38 (80) | 39 (44) | 87 (138) | 149 (159) | | |
+
+For the move of 908 files in Git's repository, the patch has 263 KB with `-M` and 11 MB without. The first run after a host's start took up to 1 s.

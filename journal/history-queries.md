@@ -82,3 +82,17 @@ hung at watcher 2,049, on the SDK's limit of connections per node.
 At `--scale 10` with small contents (298,635 files, 100,000 commits) there is one run, on the shared machine at a load of 80 to
 180, so only the ratios mean much. An attempt on the idle machine exceeded its timeout of 270 s. Piton against Git, p50 in ms:
 `log` 62 and 706, `diff` 347 and 800, literal `grep` (95 matches) 35 and 129, `status` 37 and 31. Events took 64 ms (at most 102).
+
+## Summary at version 0.1.0
+
+p50 of whole processes in ms, Piton against Git on a local clone. Scale 1 has two runs on the idle machine. Scale 10 has files of about 100
+bytes and one run on an overloaded machine. Both are at commit `2861e4e`.
+
+| Query | Scale 1 | Scale 10 |
+|---|---|---|
+| `log` of a path | 22 against 21; 24 against 32 | 62 against 706 |
+| `diff` across 1,000 changesets | 54 against 97; 79 against 147 | 347 against 800 |
+| `grep` in 500 files, under 100 matches | 29 against 35; 33 against 39 | 34 against 99 |
+| `grep` with 4,516 matches | 52 against 42; 58 against 44 | |
+| `status` in 5,000 files | 36 against 27; 35 against 29 | 37 against 31 |
+| From a land's acknowledgement to a watcher 80 ms away | 50; 50 | 64 |

@@ -246,3 +246,11 @@ The latency of the chain of threads, on a machine that is nearly full. 200 s int
 The stores took about 17 cores, and the writers and caches the rest. Compaction is the largest cost of a follower, and it grows with the database, since
 a land's 10 trees, blob and changeset have random keys. The worst seconds are stalls of the one disk. Less compaction, for example with a tiered
 style for the objects, is what to try next. The first five minutes, with 192 writers, had the sequencer 47% busy and compaction at 1.6 to 2.3 cores.
+
+## At version 0.2.0
+
+`piton sim bench` on an idle machine with 32 AMD EPYC cores. [The manual](../docs/performance.md#one-machine) has the later rate.
+
+| Measure | Piton | In the same run | Commit |
+|---|---|---|---|
+| Lands/s for 12 s, 3 stores on one disk, 256 writers, scale 0.3 | 10,681 (10,402 to 10,831), with a p99 of 47 ms | `git fast-import` queue 2,960 | `f7dae89` |
