@@ -3,7 +3,7 @@
 ## Problem
 
 README and `docs/` had 62,500 words by `wc -w`, against an aim of 35,000 with no fact lost that a user, an operator or a contributor needs.
-They now have about 41,900. That count includes 3,900 table bars and other markup.
+Two passes left about 41,900, and later measurements raised that to 42,500. The count includes 3,900 table bars and other markup.
 
 ## First pass: remove repetition
 
@@ -33,7 +33,18 @@ A page keeps what its reader must decide or do, with every format, procedure and
 Of the 16,700 words that left the manual, about 8,600 moved to those entries and a few others, mostly under a heading that names 0.7.0. They describe that release, and will not be kept current.
 The rest repeated `--help` or `openapi.yaml`, or were rare special cases and details of mechanisms that only the code and its tests now have. Commit `3a080b2b` has the longer pages.
 
+## Third pass: proofreading
+
+A model that wrote none of the pages compared them with `--help` and the source's constants, and checked every link and identifier by script. It started no cluster.
+It found no wrong option or limit, and one wrong default: a page of drafts has 100 items. The other faults came from pages that changed separately:
+
+- The upgrade procedure named the anchor of a Git mirror after its last step, when a cache may already have fixed the ids.
+- `jobs.md` said that no large job starves, which [the run of 10 minutes](where-the-time-goes.md#the-check-of-that-run) disproved.
+- `performance.md` mixed figures of 0.1.0 and 0.2.0 with today's, and only a commit id told them apart. They now have a section of their own. Those of minor commands moved to the journal, which saved 700 words.
+
 ## What remains
+
+The counts are from after the second pass.
 
 | Part | Words |
 |---|---|
