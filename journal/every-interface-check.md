@@ -86,6 +86,11 @@ It lost the leader's region nine times, with unequal round trips, and stalled fo
 - 2.1 s after a kill, 6 s after the previous election. The cause was not established.
 - 2.7 s with a leader that could not receive. It started no handover, and stepped down after 1 s; the others, 140 ms apart, then needed 1.4 s. Their reported times to a quorum may still have included the cut that had ended 3 s earlier.
 
+## After the last change of code
+
+Three more runs at `4a2472f8`, at load averages of 10 to 78, had 60 episodes, 93,713 operations and no violation. Each detected all 47 falsified records. They are not in the tables above.
+The leader's region was lost 18 times, five of them with unequal round trips, and the longest stall was 1.8 s. That does not explain the longer ones above.
+
 ## Reports that were no wrong answer
 
 | Report | Cause |
