@@ -102,4 +102,4 @@ The earlier 89 and 53 ms came from the two pairs that had waited for the hypervi
 | SDK | 10,994; 11,764 | 9,547; 10,239 |
 
 The largest new cost is the derivation of Git ids. With the whole cluster on 4 saturated cores, one run each, a JSON land took the three stores 2,189 µs against 1,481. Of the difference, the threads for Git ids had 234, request threads 102,
-the collector 93, blame 92 and the compilers 90. No run had the derivation switched off, so its share of the lost rate is not measured.
+the collector 93, blame 92 and the compilers 90. With the derivation switched off, [the gap disappears](write-rate.md#what-the-derivation-costs-a-land).

@@ -52,6 +52,33 @@ Letting a follower fall up to 512 small entries behind, instead of 16, gained no
 
 The slowest run of 0.6.0 waited 119 s for its virtual processors. The medians of 0.2.0 and 0.7.0 are equal, but 0.7.0 never reached the best run of 0.2.0.
 
+## What the derivation costs a land
+
+A [later comparison](fetch-cost.md#against-earlier-releases) was 9 to 13% below 0.2.0. **The derivation of Git ids explains that gap: it takes 11 to 18% of the saturated rate. One writer's latency is unchanged.**
+
+`119fee7e` got system properties, never merged, that end `GitFollower`'s two loops, `BlameFollower`'s loop and `AuditLog.accept` at once. The lag of the ids confirmed each setting: 0, or every land.
+Each run had a new cluster of 3 stores and one cache of each tier, with heaps of 2 GiB and no AOT caches, on an idle machine of 32 cores and `cpu family` 25.
+256 writers landed by `POST /v1/land` for 6 s after 8, and then by the release's `sim bench --deployment` for 6 s after 3. In the first three rounds, `--writers 1` ran before them, for 6 s after 8.
+Each round had another order. A sixth did not fit in the time.
+
+| Five rounds | 0.2.0 | 0.7.0 | Without Git ids | Also without blame and the audit log |
+|---|---|---|---|---|
+| SDK, lands/s | 11,689; 11,343; 11,629; 10,969; 10,865 | 6,548; 8,743; 9,576; 10,085; 10,246 | 11,076; 11,703; 12,811; 12,025; 11,478 | 11,435; 11,410; 11,912; 11,608; 11,842 |
+| Median | 11,343 | **9,576** | 11,703 | 11,608 |
+| Median p99, ms | 50 | 52 | 45 | 47 |
+| JSON, lands/s | 13,126; 13,424; 13,673; 12,893; 12,468 | 6,732; 10,956; 12,519; 11,976; 12,090 | 13,521; 12,981; 14,204; 12,474; 13,834 | 14,071; 14,783; 14,672; 12,007; 14,286 |
+| Median | 13,126 | **11,976** | 13,521 | 14,286 |
+| Median µs of the three stores' CPU for a JSON land | 1,384 | 1,599 | 1,236 | 1,182 |
+| One writer's p50, ms | 3.01; 3.07; 3.68 | 4.27; 3.61; 3.39 | 4.41; 3.41; 3.42 | 2.98; 3.09; 2.93 |
+| One writer's p99, ms | 9.2; 7.7; 9.4 | 9.0; 8.8; 8.2 | 9.5; 7.8; 8.2 | 7.6; 8.5; 8.2 |
+
+- The derivation lost all ten comparisons. The first round, which began with 0.7.0, waited 138 s for its virtual processors, and the others 4 to 43 s. The two quietest lost 11 and 25% through the SDK, and 12 and 13% through JSON.
+- Of its 363 µs, its own threads have 231, the collector 48 and flushes 15. No land waits for it in the code, so it presumably slows the other threads by competing for processors and memory. That was not measured, nor were stores on separate machines.
+- Without it, 0.7.0 is 3% above 0.2.0, which is inside the spread. That includes the pause of blame, on which 0.2.0 spends 201 µs.
+- Blame and the audit log together have no consistent effect on the rate. One writer's p50 was 0.3 to 1.4 ms lower without them; they were not separated. The request log stayed on.
+
+Not built: pausing the derivation at high rates, as blame does. It should restore the rate, but Git clients would be refused during a burst, which is the problem above.
+
 ## What stands between these and 14,400
 
 | µs of CPU for each write | Leader | Follower |
