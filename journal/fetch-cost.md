@@ -81,7 +81,20 @@ The repository had 500 commits instead of 10,000, to shorten the import.
 | Without them | 380, 410, 363 | 285, 310, 272 |
 
 On 4 cores of family 26, two region caches of one cluster were level: 405 and 443 for 0.6.0, 478 and 466 for 0.7.0. 0.6.0 served this repository from its heap. 0.7.0 reads the page cache, copies twice more and computes a CRC,
-which is the kind of work that family 25 does slowly. **That cause is a guess:** the gap is 0.8 to 1 ms, and no profile of this row exists on that machine. That profile is the next step.
+which is the kind of work that family 25 does slowly. That was my guess for the gap of 0.8 to 1 ms.
+
+**A profile points to the system calls for each object instead of the copies.** `perf` sampled the region cache for 6 s on family 25, once for each version, with frame pointers and the cluster on 16 cores.
+For each checkout, 0.7.0 at `119fee7e` made about 350 read calls for 630 KB, and 0.6.0 made 12 for 1 KB.
+
+| In 0.7.0, with callees | % of the samples outside the compilers |
+|---|---|
+| `NonblockingFile.isUncached`, which calls `mincore` | 14 |
+| `NonblockingFile.tryRead`; its copy out of the page cache alone | 12; 3 |
+| The index lookup, `LogIndex.Shard.findEntry` | 3 |
+
+Together they have 28%, and the gap is a quarter of 0.7.0's time. **This is a probable cause, not a proven one.** No run removed them, and the profiled pair did not reproduce the gap:
+0.6.0 made 126 checkouts per CPU second while the machine waited 130 s for the hypervisor, and 0.7.0 made 194 with 60 s. The profile of 0.6.0 lacked its Java symbols, so the cost of its heap lookups is unknown.
+Three earlier pairs were lost to a bug in my script. `mincore` serves [direct reads](direct-reads.md), and gains nothing on a resident tip. The next trial should omit `mincore` while recent reads have all found their pages.
 
 **A local checkout's tail shows no consistent gap.** The [original run](three-regions-faults.md), with a new seed. A p99 is the fourth slowest of 330 to 347 checkouts, and those are mostly the largest, of 2 to 5 MB.
 
