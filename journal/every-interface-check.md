@@ -76,7 +76,7 @@ In three of those four cases, the remaining regions were 140 ms apart. After a h
 
 With proxies, a leader that cannot receive had always stalled main for 1.0 s. With lost packets, its handover varies. The successor lost its election in two of the twelve cases whose logs were read, and main stalled for 2.1 and 2.4 s.
 Probably it lacked an entry that TCP had still delivered to another store, which then waits for a whole election timeout. That store could start its pre-vote at once, and save about 0.5 s.
-This was not built: on a saturated machine the same rule could depose a leader that has just won. The guarantees now state the measured limit.
+This was not built: on a saturated machine the same rule could depose a leader that has just won. The promise stays, and the README lists the miss as a known issue.
 
 ## A last run, on a quieter machine
 
@@ -95,7 +95,7 @@ The leader's region was lost 18 times, five of them with unequal round trips, an
 
 | Report | Cause |
 |---|---|
-| 12 writes got a 429 or 503 during a graceful restart and a change of voters, at load averages of 216 to 250 | A new leader completed no land for 2 s and then fell behind; later a sync of 0.8 s caused an election. A repetition at 140 had no failure. The guarantees now exclude such machines from that promise too |
+| 12 writes got a 429 or 503 during a graceful restart and a change of voters, at load averages of 216 to 250 | A new leader completed no land for 2 s and then fell behind; later a sync of 0.8 s caused an election. A repetition at 140 had no failure. The README lists it as a known issue |
 | A checkout exited 4, and its directory had the new files | The host was killed after the publication. The promise permits that, and the checker had expected the old files |
 | A land of 7 MB failed after 17 s, across two lost leaders | The bound applies to each wait of an upload, and the checker had applied it to the whole request |
 | `store compact` took over 80 s | It is [paced](sealing-pace.md) while lands continue, and completed on every store. The 40 s were the harness's own limit |
