@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.piton</groupId>
   <artifactId>piton-parent</artifactId>
-  <version>0.7.0</version>
+  <version>0.8.0</version>
   <packaging>pom</packaging>
   <description>Source control for one large monorepo whose clients are CI jobs and coding agents.</description>
 

@@ -19,7 +19,7 @@ spec:
       terminationGracePeriodSeconds: 45
       initContainers:
         - name: directories
-          image: piton:0.7.0
+          image: piton:0.8.0
           command: [install, -d, -o, "7440", /var/lib/piton/host, /run/piton]
           securityContext: {runAsUser: 0}
           volumeMounts:
@@ -27,7 +27,7 @@ spec:
             - {name: socket, mountPath: /run/piton}
       containers:
         - name: host
-          image: piton:0.7.0
+          image: piton:0.8.0
           args:
             - serve
             - --join=$(REGION_URLS)
@@ -57,7 +57,7 @@ spec:
             - {name: token, mountPath: /etc/piton/secret, readOnly: true}
         # Replacing the pod ends both containers, and so the mounts on its node: drain the node first.
         - name: mount-helper
-          image: piton:0.7.0
+          image: piton:0.8.0
           command: [/opt/piton/libexec/piton-mount-helper, /var/lib/piton/host]
           securityContext: {runAsUser: 0, privileged: true}
           volumeMounts:

@@ -11,8 +11,10 @@ public final class ClusterVersion {
 
   public static final int V7 = 7;
 
+  public static final int V8 = 8;
+
   /** The highest version that this release can run. */
-  public static final int CURRENT = V7;
+  public static final int CURRENT = V8;
 
   private ClusterVersion() {}
 }

@@ -19,7 +19,7 @@ public interface ReplicatedLog extends AutoCloseable {
   int MAX_ENTRY_BYTES = 8 << 20;
 
   /** The number that this release reports to its peers. Release 0.N.0 has the number N. */
-  int CURRENT_RELEASE = 7;
+  int CURRENT_RELEASE = 8;
 
   /**
    * Appends {@code data} if this replica is the leader of {@code expectedTerm}. Proposals are

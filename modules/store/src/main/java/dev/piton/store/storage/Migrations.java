@@ -40,7 +40,8 @@ final class Migrations {
   private static final List<ClusterStep> CLUSTER_STEPS =
       List.of(
           new ClusterStep(ClusterVersion.V6, 4, _ -> {}),
-          new ClusterStep(ClusterVersion.V7, 5, _ -> {}));
+          new ClusterStep(ClusterVersion.V7, 5, _ -> {}),
+          new ClusterStep(ClusterVersion.V8, 6, _ -> {}));
 
   /** That of a new database, until its first entry. */
   static final int INITIAL_VERSION = OPEN_STEPS.getLast().databaseVersion();

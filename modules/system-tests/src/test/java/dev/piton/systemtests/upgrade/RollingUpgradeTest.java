@@ -65,10 +65,10 @@ class RollingUpgradeTest {
     refillStore(stores.get(1), previousExecutable, load);
     transferLeadership(stores.get(2), load);
     refillStore(stores.get(1), currentExecutable, load);
-    assertThat(readStatus().path("cluster_version").asInt()).isEqualTo(6);
+    assertThat(readStatus().path("cluster_version").asInt()).isEqualTo(7);
     upgradeNode(stores.get(2), load);
-    Polling.waitUntil("cluster_version=7", () -> readStatus().path("cluster_version").asInt() == 7);
-    assertThat(readStatus().at("/nodes/0/release").asString()).isEqualTo("0.7.0");
+    Polling.waitUntil("cluster_version=8", () -> readStatus().path("cluster_version").asInt() == 8);
+    assertThat(readStatus().at("/nodes/0/release").asString()).isEqualTo("0.8.0");
   }
 
   private JsonNode readStatus() {
