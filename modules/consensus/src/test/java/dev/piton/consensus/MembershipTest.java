@@ -80,7 +80,7 @@ class MembershipTest {
       leader.machine.minPeerRelease = ReplicatedLog.CURRENT_RELEASE + 1;
 
       assertThatThrownBy(() -> joinCluster(cluster, "store-3"))
-          .hasMessageContaining("nodeId=store-3 runs release 0.7.0, but cluster_version=8");
+          .hasMessageContaining("nodeId=store-3 runs release 0.8.0, but cluster_version=9");
     }
   }
 

@@ -38,10 +38,10 @@ class ClusterVersionTest extends ClusterTestBase {
 
   @Test
   void newClusterStartsAtTheCurrentVersion() throws IOException {
-    assertThat(store.getStatus().clusterVersion()).isEqualTo(7);
+    assertThat(store.getStatus().clusterVersion()).isEqualTo(8);
     store.commitEmptyEntry();
     assertThat(listEntryTypes()).containsExactly(0x14, 0x01);
-    assertVersion(7);
+    assertVersion(8);
   }
 
   @Test
@@ -61,15 +61,15 @@ class ClusterVersionTest extends ClusterTestBase {
     assertThat(listEntryTypes()).containsExactly(0x10, 0x03);
     assertVersion(6);
 
-    cluster.setLastVoterRelease(7);
-    waitUntil(() -> cluster.getStore(2).getStatus().clusterVersion() == 7);
+    cluster.setLastVoterRelease(8);
+    waitUntil(() -> cluster.getStore(2).getStatus().clusterVersion() == 8);
     cluster.setLastVoterRelease(6);
     cluster.proposeEntry(new ClusterVersionCommand(6).encode()).join();
     cluster.stopStore(1);
     cluster.startStore(1);
 
     assertThat(WRITE.call(cluster.getStore(1), ADMIN, true)).isTrue();
-    assertVersion(7);
+    assertVersion(8);
   }
 
   @Test
@@ -83,16 +83,16 @@ class ClusterVersionTest extends ClusterTestBase {
 
     cluster.getMachine(1).loadSnapshot(snapshot);
 
-    assertThat(cluster.getStore(1).getStatus().clusterVersion()).isEqualTo(7);
-    assertThat(cluster.getMachine(1).getMinPeerRelease()).isEqualTo(7);
+    assertThat(cluster.getStore(1).getStatus().clusterVersion()).isEqualTo(8);
+    assertThat(cluster.getMachine(1).getMinPeerRelease()).isEqualTo(8);
   }
 
   @Test
   void storeStopsAtALaterVersion() {
     store.commitEmptyEntry();
-    var entry = new CommittedEntry(3, new ClusterVersionCommand(8).encode(), null);
+    var entry = new CommittedEntry(3, new ClusterVersionCommand(9).encode(), null);
     assertThatThrownBy(() -> cluster.getMachine(1).applyEntries(List.of(entry)))
-        .hasMessage("cluster_version=8 exceeds this store's 7; upgrade it to release 0.8.0");
+        .hasMessage("cluster_version=9 exceeds this store's 8; upgrade it to release 0.9.0");
   }
 
   @Test
@@ -123,7 +123,7 @@ class ClusterVersionTest extends ClusterTestBase {
       Path checkpoint = directory.resolve("checkpoint-" + checkpointCount++);
       cluster.getStore(index).saveCheckpoint(checkpoint);
       assertThat(cluster.getStore(index).getStatus().clusterVersion()).isEqualTo(expected);
-      assertThat(CheckpointVersion.readVersion(checkpoint)).hasValue(expected == 6 ? 4 : 5);
+      assertThat(CheckpointVersion.readVersion(checkpoint)).hasValue(expected == 6 ? 4 : 6);
       assertThat(GatedColumns.listAddedFamilies(checkpoint).isEmpty()).isEqualTo(expected == 6);
     }
   }
