@@ -16,6 +16,9 @@ public final class Tree {
 
   static final int VERSION = 1;
 
+  private static final int NAMELESS_MEMBER_HEAP_BYTES = 192;
+  private static final int MIN_MEMBER_HEAP_BYTES = 256;
+
   /** A contiguous range of a directory's names. */
   public sealed interface Member {
     String firstName();
@@ -77,6 +80,26 @@ public final class Tree {
     return members;
   }
 
+  /** Returns the number of entries, with those of the shards. */
+  public long countEntries() {
+    long entryCount = 0;
+    for (Member member : members) {
+      entryCount += member.entryCount();
+    }
+    return entryCount;
+  }
+
+  /** Returns about how much heap this parsed tree takes, with its names. */
+  public int estimateHeapBytes() {
+    int sizeBytes = MIN_MEMBER_HEAP_BYTES;
+    for (Member member : members) {
+      int nameLength =
+          member.firstName().length() + (member instanceof Shard ? member.lastName().length() : 0);
+      sizeBytes += Math.max(MIN_MEMBER_HEAP_BYTES, NAMELESS_MEMBER_HEAP_BYTES + 2 * nameLength);
+    }
+    return sizeBytes;
+  }
+
   /** Returns whether the members are shards, and not entries. */
   public boolean hasShards() {
     return !members.isEmpty() && members.getFirst() instanceof Shard;
@@ -102,7 +125,8 @@ public final class Tree {
     return index < 0 ? null : members.get(index);
   }
 
-  private int findIndex(String name) {
+  /** Returns the index of the member whose range includes {@code name}, or -1. */
+  public int findIndex(String name) {
     int low = 0;
     int high = members.size() - 1;
     while (low <= high) {

@@ -2,6 +2,7 @@ package dev.piton.pack;
 
 import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
+import dev.piton.model.DirectoryCursor;
 import dev.piton.model.Manifest;
 import dev.piton.model.ManifestId;
 import dev.piton.model.ObjectId;
@@ -9,15 +10,12 @@ import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
 import dev.piton.model.Tree;
 import dev.piton.model.TreeId;
+import dev.piton.model.TreeSource;
 import dev.piton.model.TreeValue;
-import java.util.ArrayDeque;
-import java.util.Comparator;
-import java.util.Deque;
-import java.util.HashMap;
+import dev.piton.model.Utf8;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -26,18 +24,21 @@ import org.jspecify.annotations.Nullable;
 /**
  * Lists the objects of one root that another lacks at the same path. From a changeset's parent to
  * itself, those are the objects that it added; in the other direction, those that it replaced. It
- * reads only the trees that differ. Not thread-safe.
+ * reads only the trees that differ, and its memory does not depend on the width of a directory. Not
+ * thread-safe.
  */
 public final class ObjectDiff {
-  private record Directories(RepositoryPath path, TreeId base, TreeId target) {}
+  /** A walk keeps the parsed trees of so many ancestors, and reads the others again. */
+  private static final int MAX_LOADED_DEPTH = 16;
 
-  private record PendingTree(TreeId id, RepositoryPath path, long entryCount, boolean isTarget) {}
+  /** The comparison of one directory. */
+  private record Frame(
+      RepositoryPath path, TreeId targetId, DirectoryCursor base, DirectoryCursor target) {}
 
   private final Function<ObjectId, StoredObject> reader;
   private final long sequence;
   private final Consumer<PackItem> sink;
-  private final Map<TreeId, Tree> parsedTrees = new HashMap<>();
-  private final Deque<Directories> pendingDirectories = new ArrayDeque<>();
+  private final List<Frame> frames = new ArrayList<>();
 
   private ObjectDiff(
       Function<ObjectId, StoredObject> reader, long sequence, Consumer<PackItem> sink) {
@@ -60,8 +61,8 @@ public final class ObjectDiff {
   }
 
   /**
-   * The same, but skips each directory for which {@code reader} returns null, and returns those
-   * ids.
+   * The same, but skips the rest of each directory for which {@code reader} returns null, and
+   * returns those ids.
    */
   public static Set<ObjectId> listReadableObjects(
       Function<ObjectId, ? extends @Nullable StoredObject> reader,
@@ -82,14 +83,15 @@ public final class ObjectDiff {
             },
             sequence,
             sink);
-    diff.pendingDirectories.add(new Directories(RepositoryPath.ROOT, base, target));
-    while (!diff.pendingDirectories.isEmpty()) {
+    diff.pushFrame(RepositoryPath.ROOT, base, target);
+    while (!diff.frames.isEmpty()) {
       try {
-        diff.compareDirectories(diff.pendingDirectories.removeLast());
+        diff.compareNextMembers(diff.frames.getLast());
       } catch (MissingObjectException _) {
-        // The other directories may reveal more.
+        diff.frames.removeLast(); // The other directories may reveal more.
       }
     }
+
     return missingIds;
   }
 
@@ -101,73 +103,66 @@ public final class ObjectDiff {
     }
   }
 
-  /** Widest first, so a shard that both sides have is pending on both before either reads it. */
-  private void compareDirectories(Directories directories) {
-    RepositoryPath path = directories.path();
-    parsedTrees.clear();
-    var trees =
-        new PriorityQueue<PendingTree>(
-            Comparator.comparingLong(PendingTree::entryCount).reversed());
-    Set<TreeId> unmatchedIds = new HashSet<>();
-    Consumer<PendingTree> addTree =
-        tree -> {
-          if (!unmatchedIds.remove(tree.id())) {
-            unmatchedIds.add(tree.id());
-            trees.add(tree);
-          }
-        };
-    addTree.accept(
-        new PendingTree(directories.base(), path, countEntries(directories.base()), false));
-    addTree.accept(
-        new PendingTree(directories.target(), path, countEntries(directories.target()), true));
-    Map<String, TreeValue> baseEntries = new HashMap<>();
-    Map<String, TreeValue> targetEntries = new HashMap<>();
-    for (PendingTree tree = trees.poll(); tree != null; tree = trees.poll()) {
-      if (!unmatchedIds.remove(tree.id()) || tree.entryCount() == 0) {
-        continue;
-      }
-      if (tree.isTarget()) {
-        sink.accept(new PackItem(tree.id(), tree.path(), 0, sequence));
-      }
-      for (Tree.Member member : readTree(tree.id()).members()) {
-        switch (member) {
-          case Tree.Entry entry ->
-              (tree.isTarget() ? targetEntries : baseEntries).put(entry.name(), entry.value());
-          case Tree.Shard shard ->
-              addTree.accept(
-                  new PendingTree(
-                      shard.value().id(),
-                      path.resolve(shard.firstName()),
-                      shard.entryCount(),
-                      tree.isTarget()));
-        }
-      }
+  /** Reads nothing, so a missing tree ends the frame to which it belongs. */
+  private void pushFrame(RepositoryPath path, TreeId base, TreeId target) {
+    if (base.equals(target) || target.equals(Tree.EMPTY_ID)) {
+      return;
     }
-    targetEntries.forEach((name, value) -> {
-      if (!value.equals(baseEntries.get(name))) {
-        compareValues(path.resolve(name), baseEntries.get(name), value);
-      }
-    });
+    if (frames.size() >= MAX_LOADED_DEPTH) {
+      Frame ancestor = frames.get(frames.size() - MAX_LOADED_DEPTH);
+      ancestor.base().releaseTrees();
+      ancestor.target().releaseTrees();
+    }
+    TreeSource trees = id -> Tree.decode(reader.apply(id));
+    frames.add(
+        new Frame(
+            path, target, new DirectoryCursor(trees, base), new DirectoryCursor(trees, target)));
   }
 
-  private Tree readTree(TreeId id) {
-    return id.equals(Tree.EMPTY_ID)
-        ? Tree.EMPTY
-        : parsedTrees.computeIfAbsent(id, _ -> Tree.decode(reader.apply(id)));
-  }
-
-  private long countEntries(TreeId id) {
-    return readTree(id).members().stream().mapToLong(Tree.Member::entryCount).sum();
+  /** Of two overlapping shards it enters the wider, so it reads none that both sides have. */
+  private void compareNextMembers(Frame frame) {
+    Tree.Member target = frame.target().peekMember();
+    if (target == null) {
+      frames.removeLast();
+      return;
+    }
+    Tree.Member base = frame.base().peekMember();
+    if (base != null && Utf8.compare(base.lastName(), target.firstName()) < 0) {
+      frame.base().skipMember();
+      return;
+    }
+    if (base != null && Utf8.compare(target.lastName(), base.firstName()) < 0) {
+      base = null;
+    }
+    if (target.equals(base)) {
+      frame.base().skipMember();
+      frame.target().skipMember();
+    } else if (base instanceof Tree.Shard shard
+        && (target instanceof Tree.Entry || shard.entryCount() > target.entryCount())) {
+      frame.base().enterShard(shard);
+    } else if (target instanceof Tree.Shard shard) {
+      TreeId id = shard.value().id();
+      RepositoryPath path =
+          id.equals(frame.targetId()) ? frame.path() : frame.path().resolve(shard.firstName());
+      sink.accept(new PackItem(id, path, 0, sequence));
+      frame.target().enterShard(shard);
+    } else {
+      frame.target().skipMember();
+      compareValues(
+          frame.path().resolve(target.firstName()),
+          base == null ? null : base.value(),
+          target.value());
+    }
   }
 
   private void compareValues(RepositoryPath path, @Nullable TreeValue base, TreeValue target) {
     switch (target) {
       case TreeValue.Directory directory ->
-          pendingDirectories.add(
-              new Directories(
-                  path,
-                  base instanceof TreeValue.Directory other ? other.id() : Tree.EMPTY_ID,
-                  directory.id()));
+          pushFrame(
+              path,
+              base instanceof TreeValue.Directory other ? other.id() : Tree.EMPTY_ID,
+              directory.id());
+
       case TreeValue.File file -> {
         if (!(base instanceof TreeValue.File other && other.blob().equals(file.blob()))) {
           listBlob(path, file.blob());

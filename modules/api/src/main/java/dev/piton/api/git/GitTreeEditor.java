@@ -27,6 +27,17 @@ import org.jspecify.annotations.Nullable;
 public final class GitTreeEditor {
   private static final int ENTRY_HEAP_BYTES = 400;
 
+  /** A name is held as text, as Git's bytes, and in its directory's content. */
+  private static final int HEAP_BYTES_PER_NAME_BYTE = 3;
+
+  private static final class CapacityException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    CapacityException() {
+      super(null, null, false, false);
+    }
+  }
+
   /** A null {@code entry} deletes the file. */
   record Edit(RepositoryPath path, @Nullable GitTreeEntry entry) {}
 
@@ -58,28 +69,42 @@ public final class GitTreeEditor {
 
   private record EditedChild(Directory parent, Node node) {}
 
-  private final long maxNodeCount;
+  private final long maxHeapBytes;
   private Directory root = new Directory();
-  private long nodeCount;
+  private long heapBytes;
 
   /** The tree that {@link #root} stands for. Null during an edit, so that a failure drops it. */
   private @Nullable TreeId currentRoot;
 
   private @Nullable TreeId loadedRoot;
 
+  /** It keeps up to {@code maxHeapBytes} between changesets, and holds twice that during one. */
   public GitTreeEditor(long maxHeapBytes) {
-    maxNodeCount = maxHeapBytes / ENTRY_HEAP_BYTES;
+    this.maxHeapBytes = maxHeapBytes;
   }
 
   void clear() {
     root = new Directory();
-    nodeCount = 0;
+    heapBytes = 0;
     currentRoot = null;
   }
 
-  /** Returns the id of {@code newRoot}, which is {@code oldRoot} after {@code edits}. */
-  GitId applyEdits(TreeDerivation trees, TreeId oldRoot, List<Edit> edits, TreeId newRoot) {
-    if (!oldRoot.equals(currentRoot) || nodeCount > maxNodeCount) {
+  /**
+   * Returns the id of {@code newRoot}, which is {@code oldRoot} after {@code edits}, or null if the
+   * edited directories do not fit.
+   */
+  @Nullable GitId applyEdits(
+      TreeDerivation trees, TreeId oldRoot, List<Edit> edits, TreeId newRoot) {
+    try {
+      return editRoot(trees, oldRoot, edits, newRoot);
+    } catch (CapacityException _) {
+      clear();
+      return null;
+    }
+  }
+
+  private GitId editRoot(TreeDerivation trees, TreeId oldRoot, List<Edit> edits, TreeId newRoot) {
+    if (!oldRoot.equals(currentRoot) || heapBytes > maxHeapBytes) {
       clear();
       trees.deriveDirectory(oldRoot, loadedRoot);
       root = loadDirectory(trees, oldRoot);
@@ -108,13 +133,24 @@ public final class GitTreeEditor {
   }
 
   private Directory loadDirectory(TreeDerivation trees, TreeId id) {
+    // Such a directory would be loaded again after every few changesets.
+    if (trees.countEntries(id) * ENTRY_HEAP_BYTES > maxHeapBytes / 4) {
+      throw new CapacityException();
+    }
     Directory directory = new Directory();
     for (GitTreeEntry entry : trees.readEntries(id)) {
+      chargeNode(entry);
       String name = requireNonNull(entry.source()).name();
       directory.nodes.put(name, new Node(name, entry));
     }
-    nodeCount += directory.nodes.size();
     return directory;
+  }
+
+  private void chargeNode(GitTreeEntry entry) {
+    heapBytes += ENTRY_HEAP_BYTES + (long) HEAP_BYTES_PER_NAME_BYTE * entry.name().length;
+    if (heapBytes > 2 * maxHeapBytes) {
+      throw new CapacityException();
+    }
   }
 
   private Directory openParent(
@@ -154,7 +190,7 @@ public final class GitTreeEditor {
     Node node = new Node(name, entry);
     parent.nodes.put(name, node);
     parent.content = null;
-    nodeCount++;
+    chargeNode(entry);
     return node;
   }
 

@@ -9,6 +9,7 @@ import dev.piton.model.BlobRef;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.FileChange;
+import dev.piton.model.FileList;
 import dev.piton.model.TreeId;
 import dev.piton.model.TreeValue;
 import dev.piton.model.git.GitId;
@@ -36,9 +37,24 @@ public final class MainDerivation {
   private static final int MAX_PENDING_GROUP_COUNT = 16;
   private static final int GROUP_CHANGESET_COUNT = 32;
 
-  /** A changeset whose blobs are derived, unless it is large and so has no {@code edits}. */
+  /** Of a changeset's paths together. The pending steps hold those of 512 changesets. */
+  private static final int MAX_STEP_PATH_LENGTH = 32 << 10;
+
+  /** A changeset whose blobs are derived. A large one has no {@code edits}, and no file list. */
   private record Step(
       ChangesetId id, Changeset changeset, @Nullable List<GitTreeEditor.Edit> edits) {
+    static Step ofLarge(ChangesetId id, Changeset changeset) {
+      return new Step(
+          id,
+          new Changeset(
+              changeset.parent(),
+              changeset.sequence(),
+              changeset.root(),
+              changeset.description(),
+              FileList.EMPTY),
+          null);
+    }
+
     /** An importer waits for the records of its trees, so the editor would gain nothing. */
     boolean isSmallImport() {
       return edits != null && changeset.description().gitCommit() != null;
@@ -95,10 +111,13 @@ public final class MainDerivation {
         }
         root = deriveImports(root, imports);
         imports.clear();
-        if (step.edits() == null) {
-          deriveWithTrees(step.id(), changeset);
+        GitId tree =
+            step.edits() == null
+                ? null
+                : editor.applyEdits(trees, root, step.edits(), changeset.root());
+        if (tree == null) {
+          deriveWithTrees(step.id(), repository.readChangeset(step.id()));
         } else {
-          GitId tree = editor.applyEdits(trees, root, step.edits(), changeset.root());
           // A clone without trees asks any store for the root by this id.
           records.addObject(new GitObject.Directory(tree, changeset.root()));
           commits.addCommit(step.id(), changeset, tree);
@@ -192,7 +211,7 @@ public final class MainDerivation {
       ChangesetId id = repository.resolveSequence(sequence);
       Changeset changeset = repository.readChangeset(id);
       if (changeset.files().getFileCount() > GROUP_FILE_COUNT) {
-        steps.add(new Step(id, changeset, null));
+        steps.add(Step.ofLarge(id, changeset));
         continue;
       }
       List<GitTreeEditor.Edit> edits = new ArrayList<>();
@@ -200,7 +219,11 @@ public final class MainDerivation {
           .files()
           .iterateFiles(repository::readObject)
           .forEachRemaining(file -> edits.add(createEdit(blobs, file)));
-      steps.add(new Step(id, changeset, edits));
+      long pathLength = edits.stream().mapToLong(edit -> edit.path().toString().length()).sum();
+      steps.add(
+          pathLength > MAX_STEP_PATH_LENGTH
+              ? Step.ofLarge(id, changeset)
+              : new Step(id, changeset, edits));
     }
     buffer.flush();
     return steps;

@@ -9,11 +9,13 @@ import dev.piton.api.Repository;
 import dev.piton.api.RequestContext;
 import dev.piton.model.BlobRef;
 import dev.piton.model.Changeset;
+import dev.piton.model.DirectoryCursor;
 import dev.piton.model.GitCommitId;
 import dev.piton.model.GitContentRule;
 import dev.piton.model.PitonException;
 import dev.piton.model.Tree;
 import dev.piton.model.TreeId;
+import dev.piton.model.TreeSource;
 import dev.piton.model.TreeValue;
 import dev.piton.model.git.GitId;
 import dev.piton.model.git.GitIdList;
@@ -34,34 +36,53 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Derives the ids of trees and blobs, each from its content alone. Not thread-safe. */
+/**
+ * Derives the ids of trees and blobs, each from its content alone. It works shard by shard, so its
+ * memory depends on neither the width nor the number of directories. Not thread-safe.
+ */
 final class TreeDerivation {
-  /** About 3 MB. Consecutive changesets mostly edit the same directories. */
-  private static final int MAX_CACHED_ENTRY_COUNT = 8192;
+  /** Consecutive changesets mostly edit the same directories. */
+  private static final int MAX_CACHED_BYTES = 4 << 20;
+
+  private static final int MAX_REBUILT_ENTRY_COUNT = 4096;
 
   /** An entry whose object, and everything under it, is recorded. */
   private record Derived(GitTreeEntry entry, boolean isRejected) {}
 
   /** A tree object. {@code entries} is null if it has shards, or no known id list. */
-  private record Listing(Tree tree, @Nullable List<Derived> entries) {}
+  private record Listing(Tree tree, @Nullable List<Derived> entries) {
+    long estimateHeapBytes() {
+      return tree.estimateHeapBytes() * (entries == null ? 1L : 2L);
+    }
+  }
 
   private record BaseEntry(TreeValue value, @Nullable Derived derived) {}
 
-  /** A directory to derive. Its objects are loaded when its children are pushed. */
-  private record Frame(
-      TreeId id,
-      @Nullable TreeId base,
-      Map<TreeId, Listing> objects,
-      Map<String, BaseEntry> baseEntries) {
-    Frame(TreeId id, @Nullable TreeId base) {
-      this(id, base, new LinkedHashMap<>(), new HashMap<>());
+  /** A directory that is being derived. It holds no tree while one of its children is. */
+  private static final class Frame {
+    final TreeId id;
+    final @Nullable TreeId base;
+    final DirectoryCursor cursor;
+
+    /** The shard of entries, or the whole tree, whose children are being derived. */
+    @Nullable TreeId shard;
+
+    int entryIndex;
+
+    /** Null until a shard needs it. */
+    @Nullable Boolean isBaseDerived;
+
+    Frame(TreeId id, @Nullable TreeId base, TreeSource trees) {
+      this.id = id;
+      this.base = Tree.EMPTY_ID.equals(base) ? null : base;
+      this.cursor = new DirectoryCursor(trees, id);
     }
   }
 
   private final Repository repository;
   private final GitRecords records;
   private final LinkedHashMap<TreeId, Listing> recentListings = new LinkedHashMap<>(64, 1, true);
-  private int cachedEntryCount;
+  private long cachedBytes;
 
   /** The entries of rebuilt lists, which versions of one directory mostly share. */
   private final Map<Tree.Entry, Derived> rebuiltEntries = new HashMap<>();
@@ -76,18 +97,27 @@ final class TreeDerivation {
         changeset.root(), repository.readChangeset(requireNonNull(changeset.parent())).root());
   }
 
+  long countEntries(TreeId id) {
+    return readTree(id).countEntries();
+  }
+
   /** Returns the entries of the directory {@code id}, and derives whatever they lack. */
   List<GitTreeEntry> readEntries(TreeId id) {
-    Map<TreeId, Listing> objects = new LinkedHashMap<>();
-    addShards(id, true, objects);
     List<GitTreeEntry> entries = new ArrayList<>();
-    for (Listing listing : objects.values()) {
-      if (!listing.tree().hasShards()) {
-        (listing.entries() != null ? listing.entries() : rebuildEntries(listing.tree()))
-            .forEach(derived -> entries.add(derived.entry()));
-      }
-    }
+    addEntries(id, entries);
     return entries;
+  }
+
+  private void addEntries(TreeId id, List<GitTreeEntry> entries) {
+    Listing listing = loadListing(id, true);
+    if (listing.tree().hasShards()) {
+      for (Tree.Member member : listing.tree().members()) {
+        addEntries(((Tree.Shard) member).value().id(), entries);
+      }
+    } else {
+      (listing.entries() != null ? listing.entries() : rebuildEntries(listing.tree()))
+          .forEach(derived -> entries.add(derived.entry()));
+    }
   }
 
   /**
@@ -108,7 +138,7 @@ final class TreeDerivation {
   }
 
   private List<Derived> rebuildEntries(Tree tree) {
-    if (rebuiltEntries.size() > MAX_CACHED_ENTRY_COUNT) {
+    if (rebuiltEntries.size() > MAX_REBUILT_ENTRY_COUNT) {
       rebuiltEntries.clear();
     }
     return tree.members().stream()
@@ -130,72 +160,131 @@ final class TreeDerivation {
     if (result != null) {
       return result;
     }
-    Deque<Frame> stack = new ArrayDeque<>(List.of(new Frame(id, base)));
-    pushChildren(stack.getFirst(), stack);
+    Deque<Frame> stack = new ArrayDeque<>();
+    stack.push(openFrame(id, base));
     while (!stack.isEmpty()) {
       checkNotCancelled();
       Frame frame = stack.getFirst();
-      if (!frame.objects().isEmpty()) {
-        result = finishDirectory(stack.removeFirst());
-      } else if (records.findTreeId(frame.id()) != null) {
-        stack.removeFirst();
-      } else {
-        pushChildren(frame, stack);
+      TreeId shard = frame.shard;
+      if (shard == null && !selectNextShard(frame)) {
+        result = finishDirectory(stack.pop());
+      } else if (shard != null) {
+        Tree tree = readTree(shard);
+        Frame child = findUnderivedChild(frame, tree);
+        if (child != null) {
+          frame.cursor.releaseTrees();
+          stack.push(child);
+        } else {
+          recordList(shard, tree, frame);
+          frame.shard = null;
+        }
       }
     }
     return requireNonNull(result);
   }
 
-  private void pushChildren(Frame frame, Deque<Frame> stack) {
-    addShards(frame.id(), false, frame.objects());
-    if (frame.base() != null) {
-      addBaseEntries(frame.base(), frame.objects(), frame.baseEntries());
-    }
-    for (Listing listing : frame.objects().values()) {
-      if (listing.tree().hasShards() || listing.entries() != null) {
-        continue;
-      }
-      for (Tree.Member entry : listing.tree().members()) {
-        if (entry.value() instanceof TreeValue.Directory child
-            && findUnchanged(entry, frame) == null) {
-          BaseEntry base = frame.baseEntries().get(entry.firstName());
-          TreeValue old = base == null ? null : base.value();
-          stack.addFirst(
-              new Frame(child.id(), old instanceof TreeValue.Directory value ? value.id() : null));
+  private Frame openFrame(TreeId id, @Nullable TreeId base) {
+    loadListing(id, false); // A new directory rarely has a list, so this saves that lookup.
+    return new Frame(id, base, this::readTree);
+  }
+
+  /** Returns false once everything under the directory is recorded. */
+  private boolean selectNextShard(Frame frame) {
+    while (frame.cursor.peekMember() instanceof Tree.Shard shard) {
+      checkNotCancelled();
+      TreeId id = shard.value().id();
+      boolean isWhole = id.equals(frame.id);
+      if (!isWhole && isInDerivedBase(shard, frame)) {
+        frame.cursor.skipMember();
+      } else if (shard.entryCount() > Tree.MAX_ENTRY_COUNT) {
+        frame.cursor.enterShard(shard);
+      } else {
+        frame.cursor.skipMember();
+        if (isWhole || records.findIdList(id) == null) {
+          frame.shard = id;
+          frame.entryIndex = 0;
+          return true;
         }
       }
     }
+    return false;
   }
 
-  private static @Nullable Derived findUnchanged(Tree.Member entry, Frame frame) {
-    BaseEntry base = frame.baseEntries().get(entry.firstName());
+  private boolean isInDerivedBase(Tree.Shard shard, Frame frame) {
+    if (frame.base == null) {
+      return false;
+    }
+    if (frame.isBaseDerived == null) {
+      frame.isBaseDerived = records.findTreeId(frame.base) != null;
+    }
+    TreeId id = frame.base;
+    while (frame.isBaseDerived
+        && readTree(id).findMember(shard.firstName()) instanceof Tree.Shard other) {
+      if (other.entryCount() <= shard.entryCount()) {
+        return other.equals(shard);
+      }
+      id = other.value().id();
+    }
+    return false;
+  }
+
+  private @Nullable Frame findUnderivedChild(Frame frame, Tree tree) {
+    while (frame.entryIndex < tree.members().size()) {
+      Tree.Member entry = tree.members().get(frame.entryIndex++);
+      if (entry.value() instanceof TreeValue.Directory child) {
+        BaseEntry base = findBaseEntry(entry, frame);
+        if (findUnchanged(entry, base) == null && records.findTreeId(child.id()) == null) {
+          TreeValue old = base == null ? null : base.value();
+          return openFrame(
+              child.id(), old instanceof TreeValue.Directory value ? value.id() : null);
+        }
+      }
+    }
+    return null;
+  }
+
+  private @Nullable BaseEntry findBaseEntry(Tree.Member entry, Frame frame) {
+    for (TreeId id = frame.base; id != null; ) {
+      Listing listing = loadListing(id, true);
+      int index = listing.tree().findIndex(entry.firstName());
+      if (index < 0) {
+        break;
+      }
+      Tree.Member member = listing.tree().members().get(index);
+      if (!(member instanceof Tree.Shard shard)) {
+        return new BaseEntry(
+            member.value(), listing.entries() == null ? null : listing.entries().get(index));
+      }
+      id = shard.value().id();
+    }
+    return null;
+  }
+
+  private static @Nullable Derived findUnchanged(Tree.Member entry, @Nullable BaseEntry base) {
     return base != null && base.value().equals(entry.value()) ? base.derived() : null;
   }
 
   private GitId finishDirectory(Frame frame) {
-    List<GitTreeEntry> entries = new ArrayList<>();
-    frame
-        .objects()
-        .forEach((id, listing) -> {
-          if (!listing.tree().hasShards()) {
-            (listing.entries() != null ? listing.entries() : recordList(id, listing.tree(), frame))
-                .forEach(derived -> entries.add(derived.entry()));
-          }
-        });
-    GitId id = GitId.compute(GitType.TREE, GitTreeEntry.formatTree(entries));
-    records.addDirectory(new GitObject.Directory(id, frame.id()));
+    GitId id =
+        readTree(frame.id).hasShards()
+            ? new ShardedTreeHasher(
+                    this::readTree,
+                    shard -> FormattedShard.of(readEntries(shard)),
+                    TreeDerivation::checkNotCancelled)
+                .hashDirectory(frame.id)
+            : GitId.compute(GitType.TREE, GitTreeEntry.formatTree(readEntries(frame.id)));
+    records.addDirectory(new GitObject.Directory(id, frame.id));
     return id;
   }
 
-  private List<Derived> recordList(TreeId id, Tree tree, Frame frame) {
+  private void recordList(TreeId id, Tree tree, Frame frame) {
     List<Derived> entries = new ArrayList<>(tree.members().size());
     for (Tree.Member member : tree.members()) {
-      Derived unchanged = findUnchanged(member, frame);
+      Derived unchanged = findUnchanged(member, findBaseEntry(member, frame));
       entries.add(unchanged != null ? unchanged : deriveEntry((Tree.Entry) member));
     }
     records.addIdList(id, toIdList(entries));
     cacheListing(id, new Listing(tree, entries));
-    return entries;
   }
 
   private static GitIdList toIdList(List<Derived> entries) {
@@ -253,33 +342,8 @@ final class TreeDerivation {
     return id;
   }
 
-  private void addShards(TreeId id, boolean mayHaveList, Map<TreeId, Listing> objects) {
-    Listing listing = loadListing(id, mayHaveList);
-    objects.put(id, listing);
-    if (listing.tree().hasShards()) {
-      for (Tree.Member member : listing.tree().members()) {
-        addShards(((Tree.Shard) member).value().id(), true, objects);
-      }
-    }
-  }
-
-  /** Skips the shards that {@code newObjects} shares. */
-  private void addBaseEntries(
-      TreeId id, Map<TreeId, Listing> newObjects, Map<String, BaseEntry> entries) {
-    if (newObjects.containsKey(id)) {
-      return;
-    }
-    Listing listing = loadListing(id, true);
-    List<Tree.Member> members = listing.tree().members();
-    for (int index = 0; index < members.size(); index++) {
-      Tree.Member member = members.get(index);
-      if (member instanceof Tree.Shard shard) {
-        addBaseEntries(shard.value().id(), newObjects, entries);
-      } else {
-        Derived derived = listing.entries() == null ? null : listing.entries().get(index);
-        entries.put(member.firstName(), new BaseEntry(member.value(), derived));
-      }
-    }
+  private Tree readTree(TreeId id) {
+    return loadListing(id, true).tree();
   }
 
   private Listing loadListing(TreeId id, boolean mayHaveList) {
@@ -290,7 +354,7 @@ final class TreeDerivation {
     Tree tree = repository.readTreeOnce(id);
     GitIdList list = mayHaveList && !tree.hasShards() ? records.findIdList(id) : null;
     if (list == null) {
-      return new Listing(tree, null);
+      return cacheListing(id, new Listing(tree, null));
     }
     List<GitTreeEntry> gitEntries = new ArrayList<>(list.getIdCount());
     GitTreeEntry.addEntries(tree, list, gitEntries);
@@ -298,18 +362,17 @@ final class TreeDerivation {
     for (GitTreeEntry entry : gitEntries) {
       entries.add(new Derived(entry, list.rejectedIndexes().contains(entries.size())));
     }
-    Listing listing = new Listing(tree, entries);
-    cacheListing(id, listing);
-    return listing;
+    return cacheListing(id, new Listing(tree, entries));
   }
 
-  private void cacheListing(TreeId id, Listing listing) {
-    if (recentListings.put(id, listing) == null) {
-      cachedEntryCount += listing.tree().members().size();
+  private Listing cacheListing(TreeId id, Listing listing) {
+    Listing replaced = recentListings.put(id, listing);
+    cachedBytes +=
+        listing.estimateHeapBytes() - (replaced == null ? 0 : replaced.estimateHeapBytes());
+    while (cachedBytes > MAX_CACHED_BYTES) {
+      cachedBytes -= recentListings.pollFirstEntry().getValue().estimateHeapBytes();
     }
-    while (cachedEntryCount > MAX_CACHED_ENTRY_COUNT) {
-      cachedEntryCount -= recentListings.pollFirstEntry().getValue().tree().members().size();
-    }
+    return listing;
   }
 
   private static void checkNotCancelled() {

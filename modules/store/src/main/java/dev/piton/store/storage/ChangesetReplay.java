@@ -87,16 +87,16 @@ final class ChangesetReplay {
     if (tree == null) {
       return objects.readTree(id);
     }
-    treeHeapBytes -= ObjectTable.estimateHeapBytes(tree);
+    treeHeapBytes -= tree.estimateHeapBytes();
     return tree;
   }
 
   private void cacheTree(TreeId id, Tree tree) {
     if (recentTrees.putIfAbsent(id, tree) == null) {
-      treeHeapBytes += ObjectTable.estimateHeapBytes(tree);
+      treeHeapBytes += tree.estimateHeapBytes();
     }
     while (treeHeapBytes > MAX_TREE_HEAP_BYTES) {
-      treeHeapBytes -= ObjectTable.estimateHeapBytes(recentTrees.pollFirstEntry().getValue());
+      treeHeapBytes -= recentTrees.pollFirstEntry().getValue().estimateHeapBytes();
     }
   }
 }

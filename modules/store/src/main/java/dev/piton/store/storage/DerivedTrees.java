@@ -121,7 +121,7 @@ public final class DerivedTrees {
   private void addTree(StoredObject object, Tree tree) {
     newTrees.put((TreeId) object.id(), tree);
     unwrittenTrees.add(object);
-    heapBytes += ObjectTable.estimateHeapBytes(tree);
+    heapBytes += tree.estimateHeapBytes();
     if (heapBytes >= MAX_HEAP_BYTES) {
       startWrite();
       awaitWrites();

@@ -35,23 +35,18 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ObjectTable implements TreeSource {
   private static final long TREE_CACHE_BYTES = Runtime.getRuntime().maxMemory() / 8;
-  private static final int TREE_MEMBER_HEAP_BYTES = 256;
 
   private final Database database;
   private final ObjectStore store;
   private final Cache<TreeId, Tree> parsedTrees =
       Caffeine.newBuilder()
           .maximumWeight(TREE_CACHE_BYTES)
-          .weigher((TreeId _, Tree tree) -> estimateHeapBytes(tree))
+          .weigher((TreeId _, Tree tree) -> tree.estimateHeapBytes())
           .build();
 
   ObjectTable(Database database) {
     this.database = database;
     this.store = new ObjectStore(database);
-  }
-
-  static int estimateHeapBytes(Tree tree) {
-    return (1 + tree.members().size()) * TREE_MEMBER_HEAP_BYTES;
   }
 
   public StoredObject readObject(ObjectId id) {

@@ -6,21 +6,16 @@ import dev.piton.model.CorruptDataException;
 import dev.piton.model.Decoder;
 import dev.piton.model.ObjectId;
 import dev.piton.model.ObjectKind;
-import dev.piton.model.RepositoryPath;
 import dev.piton.model.Tree;
-import dev.piton.pack.PackItem;
 import dev.piton.pack.PackSet;
 import dev.piton.pack.PackSetWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
@@ -32,10 +27,6 @@ final class RangeWriter {
   /** Changesets, pages and manifests stay loose: they are small, and queries read them in order. */
   static final List<ObjectKind> SEALED_KINDS = List.of(ObjectKind.TREE, ObjectKind.BLOB);
 
-  /** An item takes about 200 bytes. A range with more gets several sets of each kind. */
-  private static final long MAX_ITEM_COUNT =
-      Math.min(2 << 20, Runtime.getRuntime().maxMemory() / 1024);
-
   private final Storage storage;
   private final SealedRange.Bounds bounds;
   private final SealedRange.Entries entries;
@@ -43,8 +34,10 @@ final class RangeWriter {
   private final Executor executor;
   private final Runnable stepListener;
   private final List<SealedRange.SetFiles> sets = new ArrayList<>();
-  private final Map<ObjectId, PackItem> items = new HashMap<>();
-  private final Map<RepositoryPath, RepositoryPath> sharedPaths = new HashMap<>();
+
+  /** A range whose items exceed the buffer gets several sets of each kind. */
+  private final PackItemBuffer items =
+      new PackItemBuffer(PackItemBuffer.DEFAULT_MAX_BYTES, this::writeSets);
 
   RangeWriter(
       Storage storage,
@@ -75,7 +68,7 @@ final class RangeWriter {
           sequence,
           item -> {
             if (!isInLastRoot.test(item.id())) {
-              addItem(item);
+              items.addItem(item);
             }
           });
     }
@@ -93,29 +86,17 @@ final class RangeWriter {
                   if (!isInLastRoot.test(item.id())
                       && (storage.getObjects().findLoose(item.id()) != null
                           || !earlier.mayHaveObject(item.id()))) {
-                    addItem(item);
+                    items.addItem(item);
                   }
                 }));
-    writeSets();
+    items.flush();
     return new SealedRange(bounds, entries, SealedRange.State.COPIED, List.copyOf(sets));
   }
 
-  private void addItem(PackItem item) {
-    RepositoryPath path = sharedPaths.computeIfAbsent(item.path(), Function.identity());
-    items.putIfAbsent(item.id(), new PackItem(item.id(), path, item.chunkIndex(), item.sequence()));
-    if (items.size() >= MAX_ITEM_COUNT) {
-      writeSets();
-    }
-  }
-
-  private void writeSets() {
+  private void writeSets(List<ObjectId> sortedIds) {
     for (ObjectKind kind : SEALED_KINDS) {
-      List<ObjectId> ids =
-          items.values().stream()
-              .filter(item -> item.id().kind() == kind)
-              .sorted(PackItem.ORDER.thenComparingLong(item -> item.id().digest().word0()))
-              .map(PackItem::id)
-              .toList();
+      List<ObjectId> ids = sortedIds.stream().filter(id -> id.kind() == kind).toList();
+
       if (!ids.isEmpty()) {
         try {
           sets.add(writeSet(kind, ids));
@@ -124,8 +105,6 @@ final class RangeWriter {
         }
       }
     }
-    items.clear();
-    sharedPaths.clear();
   }
 
   private SealedRange.SetFiles writeSet(ObjectKind kind, List<ObjectId> ids) throws IOException {

@@ -7,10 +7,8 @@ import dev.piton.model.ObjectId;
 import dev.piton.model.TreeId;
 import dev.piton.pack.ObjectDiff;
 import dev.piton.pack.PackItem;
-import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -60,11 +58,10 @@ record RootWalk(Storage storage, Runnable stepListener) {
         });
   }
 
-  /** Returns a test for those objects, by 8 bytes of each digest, so with rare false positives. */
+  /** Returns a test for those objects. A false positive only keeps an object loose. */
   Predicate<ObjectId> collectPrefixes(TreeId base, TreeId target) {
-    LongStream.Builder builder = LongStream.builder();
-    listObjects(base, target, 0, item -> builder.add(item.id().digest().word0()));
-    long[] prefixes = builder.build().sorted().toArray();
-    return id -> Arrays.binarySearch(prefixes, id.digest().word0()) >= 0;
+    DigestFilter filter = new DigestFilter(DigestFilter.DEFAULT_MAX_BYTES);
+    listObjects(base, target, 0, item -> filter.addObject(item.id()));
+    return filter.toPredicate();
   }
 }

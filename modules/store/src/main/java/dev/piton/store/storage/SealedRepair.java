@@ -9,17 +9,17 @@ import dev.piton.model.ObjectId;
 import dev.piton.model.Tree;
 import dev.piton.model.TreeId;
 import dev.piton.pack.ObjectDiff;
-import dev.piton.pack.PackItem;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 
 /**
  * Completes a merged database, whose records may come from stores that had sealed different ranges.
@@ -127,23 +127,27 @@ final class SealedRepair {
 
   /** Each round gets the next level of missing trees, for all of {@code comparisons} together. */
   private void restoreObjects(List<Roots> comparisons) throws IOException {
-    List<PackItem> missingBlobs = new ArrayList<>();
-    List<Roots> pending = comparisons;
-    while (!pending.isEmpty()) {
-      Set<ObjectId> missingTrees = new LinkedHashSet<>();
-      pending =
-          pending.stream()
-              .filter(roots -> !compareRoots(roots, missingTrees, missingBlobs))
-              .toList();
-      restoreInBatches(missingTrees.stream());
+    PackItemBuffer missingBlobs =
+        new PackItemBuffer(PackItemBuffer.DEFAULT_MAX_BYTES, this::restoreInBatches);
+    try {
+      List<Roots> pending = comparisons;
+      while (!pending.isEmpty()) {
+        Set<ObjectId> missingTrees = new LinkedHashSet<>();
+        pending =
+            pending.stream()
+                .filter(roots -> !compareRoots(roots, missingTrees, missingBlobs))
+                .toList();
+        restoreInBatches(missingTrees);
+      }
+      missingBlobs.flush();
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
     }
-    restoreInBatches(missingBlobs.stream().sorted(PackItem.ORDER).map(PackItem::id).distinct());
   }
 
   /** Returns false if a tree is missing. */
   private boolean compareRoots(
-      Roots roots, Set<ObjectId> missingTrees, List<PackItem> missingBlobs) {
-    List<PackItem> blobs = new ArrayList<>();
+      Roots roots, Set<ObjectId> missingTrees, PackItemBuffer missingBlobs) {
     Set<ObjectId> trees =
         ObjectDiff.listReadableObjects(
             objects::findObject,
@@ -154,19 +158,21 @@ final class SealedRepair {
               if (item.id() instanceof BlobId
                   && objects.findLoose(item.id()) == null
                   && !database.getSealed().mayHaveObject(item.id())) {
-                blobs.add(item);
+                missingBlobs.addItem(item);
               }
             });
     missingTrees.addAll(trees);
-    if (trees.isEmpty()) {
-      missingBlobs.addAll(blobs);
-    }
     return trees.isEmpty();
   }
 
-  private void restoreInBatches(Stream<ObjectId> ids) throws IOException {
-    for (List<ObjectId> batch : ids.gather(Gatherers.windowFixed(MAX_REQUEST_ID_COUNT)).toList()) {
-      restorer.restoreObjects(new LinkedHashSet<>(batch));
+  private void restoreInBatches(Collection<ObjectId> ids) {
+    try {
+      for (List<ObjectId> batch :
+          ids.stream().gather(Gatherers.windowFixed(MAX_REQUEST_ID_COUNT)).toList()) {
+        restorer.restoreObjects(new LinkedHashSet<>(batch));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 }
