@@ -96,7 +96,8 @@ static const char *find_directory_argument(char **arguments) {
   for (char **argument = arguments + 1; *argument != NULL; argument++) {
     if (strcmp(*argument, "--") == 0) return argument[1];
     if ((*argument)[0] != '-' || (*argument)[1] == '\0') return *argument;
-    if (strcmp(*argument, "--rev") == 0 && *++argument == NULL) break;
+    bool has_value = strcmp(*argument, "--rev") == 0 || strcmp(*argument, "--glob") == 0;
+    if (has_value && *++argument == NULL) break;
   }
   return NULL;
 }

@@ -2,10 +2,12 @@ package dev.piton.workspace;
 
 import static dev.piton.workspace.TestFiles.listNames;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piton.api.Revision;
 import dev.piton.workspace.checkout.Checkout;
 import dev.piton.workspace.checkout.CheckoutRequest;
+import dev.piton.workspace.files.Errno;
 import dev.piton.workspace.files.SystemCalls;
 import dev.piton.workspace.files.SystemCalls.Call;
 import java.io.IOException;
@@ -278,5 +280,144 @@ class LargeReuseTest extends WorkspaceFixture {
           .as("rename=%d file_count=%d first=%s", callIndex, actual.size(), actual.get(getPath(0)))
           .isTrue();
     }
+  }
+
+  /** Gives every file its fingerprint, so that the next plan is a summary. */
+  private void recordFingerprints() throws IOException {
+    waitForClockTick(getRoot().resolve(".piton/index"));
+    assertThat(listChanges()).isEmpty();
+  }
+
+  private void checkOutWithoutClean(SystemCalls calls) {
+    Checkout.checkOut(
+        repository,
+        new CheckoutRequest(getRoot(), List.of(), Revision.main(), false, parent),
+        (_, _, _) -> {},
+        calls);
+  }
+
+  @Test
+  void ignoreFileWithinASummarizedRunStillApplies() throws IOException {
+    files.putAll(Map.of("t2/.editorconfig", "file:", "t2/.gitignore", "file:.env"));
+    checkOut(Map.copyOf(files));
+    recordFingerprints();
+    writeFile("t2/m1/.env", "secret");
+
+    checkOutKeepingIgnored(true);
+
+    assertThat(getRoot().resolve("t2/m1/.env")).hasContent("secret");
+  }
+
+  @Test
+  void cleanCheckoutEmptiesASubmodule() throws IOException {
+    writeFile("t1/module/first", "local");
+    checkOutMain(false, SystemCalls.getNative());
+    checkOutMain(false, SystemCalls.getNative());
+    recordFingerprints();
+    writeFile("t1/module/second", "local");
+
+    checkOutMain(false, SystemCalls.getNative());
+
+    assertThat(getRoot().resolve("t1/module")).isEmptyDirectory();
+  }
+
+  @Test
+  void cleanCheckoutRemovesASymlinkThatReplacedADirectory() throws IOException {
+    recordFingerprints();
+    deleteFile("t2/m3");
+    Files.createSymbolicLink(getRoot().resolve("t2/m3"), parent);
+    files.keySet().removeIf(path -> path.startsWith("t2/m3/"));
+    repository.replaceFiles(Map.copyOf(files));
+
+    checkOutMain(false, SystemCalls.getNative());
+
+    assertThat(listChanges()).isEmpty();
+  }
+
+  @Test
+  void spareLosesTheFilesOfADirectoryThatKeepsNone() throws IOException {
+    files.putAll(Map.of("t2/m1/small/kept", "file:0", "t2/m1/small/old", "file:0"));
+    checkOut(Map.copyOf(files));
+    landScatteredEdits("first");
+    checkOutMain(false, SystemCalls.getNative());
+    files.remove("t2/m1/small/old");
+    checkOut(Map.copyOf(files));
+    recordFingerprints();
+    files.put("t2/m1/small/kept", "file:1");
+    landScatteredEdits("second");
+
+    checkOutMain(false, SystemCalls.getNative());
+
+    assertThat(TestFiles.readFiles(findSpare()).equals(files)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"notes", "t2/m6/d4/notes"})
+  void fileThatIsWrittenIntoTheSpareIsSaved(String path) throws IOException {
+    landScatteredEdits("first");
+    checkOutWithoutClean(SystemCalls.getNative());
+    TestFiles.writeFile(findSpare(), path, "the only copy");
+    // The exchange of another root ends the ownership, after which a sibling removes a plain spare.
+    Files.delete(getRoot().resolve(".piton/spare-owner"));
+    landScatteredEdits("second");
+
+    assertThatThrownBy(() -> checkOutWithoutClean(SystemCalls.getNative()))
+        .hasMessageContaining(".piton/saved");
+
+    assertThat(TestFiles.readFiles(getRoot().resolve(".piton/saved/1")))
+        .isEqualTo(Map.of(path, "file:the only copy"));
+  }
+
+  @Test
+  void spareThatLostFilesSavesNothing() throws IOException {
+    landScatteredEdits("first");
+    checkOutWithoutClean(SystemCalls.getNative());
+    TestFiles.deleteTree(findSpare().resolve("t2/m3"));
+    landScatteredEdits("second");
+
+    checkOutWithoutClean(SystemCalls.getNative());
+
+    assertThat(readFiles().equals(files)).isTrue();
+    assertThat(getRoot().resolve(".piton/saved")).doesNotExist();
+  }
+
+  @Test
+  void failedStatusIsNoAbsence() throws IOException {
+    files.put("t2/m1/small/old", "file:0");
+    files.put("t2/m1/small/kept", "file:0");
+    checkOut(Map.copyOf(files));
+    recordFingerprints();
+    files.remove("t2/m1/small/old");
+    repository.replaceFiles(Map.copyOf(files));
+    AtomicInteger statusCount = new AtomicInteger();
+    // The comparison reads the directory and its two files, and the plan then the outgoing one.
+    SystemCalls calls =
+        (call, first, second, third, fourth, fifth) ->
+            call == Call.STATX
+                    && TestFiles.readDescriptorPath(first).endsWith("small")
+                    && statusCount.incrementAndGet() > 4
+                ? -Errno.EIO
+                : SystemCalls.getNative().invoke(call, first, second, third, fourth, fifth);
+
+    assertThatThrownBy(() -> checkOutMain(false, calls)).hasMessageContaining("input/output error");
+
+    assertThat(listChanges()).isEmpty();
+  }
+
+  @Test
+  void diskThatFillsBehindTheSubstituteLeavesTheNewChangeset() throws IOException {
+    landScatteredEdits("first");
+    SystemCalls calls =
+        (call, first, second, third, fourth, fifth) ->
+            call == Call.RENAMEAT2
+                    && TestFiles.readDescriptorPath(first).toString().contains("/installing/")
+                ? -Errno.ENOSPC
+                : SystemCalls.getNative().invoke(call, first, second, third, fourth, fifth);
+
+    assertThatThrownBy(() -> checkOutMain(false, calls)).hasMessageContaining("no space");
+
+    assertThat(readFiles().equals(files)).isTrue();
+    assertThat(listChanges()).isEmpty();
+    assertThat(getRoot().resolve(".piton/saved")).doesNotExist();
   }
 }

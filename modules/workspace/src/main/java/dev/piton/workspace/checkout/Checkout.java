@@ -166,7 +166,7 @@ public final class Checkout {
     if (state != null || (isCleaned && request.keepsIgnored())) {
       // It precedes the plan, since removing a hard link changes the status of a workspace's file.
       StagingArea.removeStaleAreas(parent);
-      try (ReusePlan plan = new ReusePlan(workspace, repository)) {
+      try (ReusePlan plan = new ReusePlan(workspace, repository, request.discardsLocalData())) {
         return new WorkspaceReuse(repository, request, download, progress, workspace, state, plan)
             .replaceFiles(parent, name);
       }

@@ -34,7 +34,10 @@ final class ReusePlan implements AutoCloseable {
   /** The files that keep their inode. */
   final EntrySpool kept;
 
-  /** The files to remove, each with a fingerprint of how the scan found it. */
+  /**
+   * The files to remove. Only one whose edits may be discarded has a fingerprint, since a write
+   * through a memory mapping can leave the status as it is. Any other is verified by its content.
+   */
   final EntrySpool outgoing;
 
   final EntrySpool incoming;
@@ -52,6 +55,7 @@ final class ReusePlan implements AutoCloseable {
   final List<String> editedPaths = new ArrayList<>();
 
   private final LockedWorkspace workspace;
+  private final boolean discardsLocalData;
   private final List<RepositoryPath> mountPoints = new ArrayList<>();
   private Predicate<RepositoryPath> listedDirectories = _ -> true;
   private boolean hasForeignDirectory;
@@ -59,7 +63,8 @@ final class ReusePlan implements AutoCloseable {
   /** The deepest path at or above every change. */
   private @Nullable RepositoryPath changedPath;
 
-  ReusePlan(LockedWorkspace workspace, Repository repository) {
+  ReusePlan(LockedWorkspace workspace, Repository repository, boolean discardsLocalData) {
+    this.discardsLocalData = discardsLocalData;
     this.workspace = workspace;
     target = new ListingSink(workspace, repository);
     kept = new EntrySpool(workspace, "kept");
@@ -112,17 +117,19 @@ final class ReusePlan implements AutoCloseable {
     if (status != null) {
       recordMountPoint(entry.path(), status);
       IndexEntry identified = entry.withContentStatus(status);
-      present.appendEntry(identified);
       if (replacement != null
           && file.isUnchanged()
           && entry.version().equals(replacement.version())) {
         kept.appendEntry(entry.withStatus(status, clockNanos));
         linked.appendEntry(identified);
+        present.appendEntry(identified);
         return;
       }
-      // An edit that is to be discarded has no known content, so only its status identifies it.
-      addChange(
-          outgoing, entry.withStatus(status, file.isUnchanged() ? clockNanos : Long.MAX_VALUE));
+      IndexEntry removed =
+          discardsLocalData ? identified : new IndexEntry(entry.path(), entry.version());
+      present.appendEntry(removed);
+      addChange(outgoing, removed);
+
     } else if (!file.getExistingParent().isRoot()
         && !newEntries.hasEntryBelow(file.getExistingParent())) {
       // A directory is removed as the parent of an outgoing file.
@@ -199,7 +206,8 @@ final class ReusePlan implements AutoCloseable {
     }
     // Before Linux 5.8 a status shows no mount, but a read-only one rejects this removal.
     try (FilePipeline pipeline = workspace.getRoot().openPipeline()) {
-      directories.forEach(entry -> pipeline.removeFile(entry.path().resolve(Layout.PROBE)));
+      String absentName = Layout.createTemporaryName();
+      directories.forEach(entry -> pipeline.removeFile(entry.path().resolve(absentName)));
       pipeline.flush();
       return true;
     } catch (SystemCallException | PitonException _) {
@@ -210,6 +218,10 @@ final class ReusePlan implements AutoCloseable {
   /** Returns whether the lists have an entry for each child of {@code directory}. */
   boolean isListed(RepositoryPath directory) {
     return listedDirectories.test(directory);
+  }
+
+  boolean discardsLocalData() {
+    return discardsLocalData;
   }
 
   List<RepositoryPath> getMountPoints() {

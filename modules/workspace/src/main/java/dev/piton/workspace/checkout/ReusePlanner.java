@@ -16,16 +16,16 @@ import dev.piton.workspace.state.IndexEntry;
 import dev.piton.workspace.state.IndexReader;
 import dev.piton.workspace.state.Layout;
 import dev.piton.workspace.state.LockedWorkspace;
+import dev.piton.workspace.state.PendingRebase;
 import dev.piton.workspace.state.TreeListing;
 import dev.piton.workspace.state.WorkspaceException;
 import dev.piton.workspace.state.WorkspaceState;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.NavigableSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -151,7 +151,7 @@ final class ReusePlanner {
     }
     scanBytes = listing.getPeakBytes();
     UntrackedFiles files;
-    try (IgnoreRules rules = request.keepsIgnored() ? openTargetRules(base, plan) : null) {
+    try (IgnoreRules rules = request.keepsIgnored() ? openTargetRules(listing) : null) {
       files = new UntrackedFiles(workspace, listing, rules, plan.incoming);
     }
     if (!request.discardsLocalData()) {
@@ -175,21 +175,24 @@ final class ReusePlanner {
   }
 
   /** Returns the rules after the checkout, so that no file that it keeps is then a local change. */
-  private IgnoreRules openTargetRules(Base target, ReusePlan targetPlan) {
+  private IgnoreRules openTargetRules(TreeListing listing) {
     Map<RepositoryPath, @Nullable TreeValue> replacedFiles = new HashMap<>();
-    Set<RepositoryPath> keptPaths = new HashSet<>();
-    visitIgnoreFiles(targetPlan.outgoing, entry -> replacedFiles.put(entry.path(), null));
+    visitIgnoreFiles(plan.outgoing, entry -> replacedFiles.put(entry.path(), null));
     visitIgnoreFiles(
-        targetPlan.incoming,
-        entry -> replacedFiles.put(entry.path(), targetPlan.target.getValue(entry)));
-    visitIgnoreFiles(targetPlan.kept, entry -> keptPaths.add(entry.path()));
+        plan.incoming, entry -> replacedFiles.put(entry.path(), plan.target.getValue(entry)));
+    // The plan's kept files may be summarized, but the listing names every untracked one.
+    NavigableSet<RepositoryPath> untrackedPaths =
+        UntrackedFiles.collectPaths(listing.getUntrackedFiles());
     return new IgnoreRules(
         workspace,
-        target.changeset(),
+        base.changeset(),
         download.getPaths(),
         () -> repository,
         replacedFiles,
-        path -> !keptPaths.contains(path));
+        path -> {
+          RepositoryPath previous = untrackedPaths.floor(path);
+          return previous != null && path.isWithin(previous);
+        });
   }
 
   private static void visitIgnoreFiles(EntrySpool entries, Consumer<IndexEntry> action) {
@@ -208,6 +211,11 @@ final class ReusePlanner {
       throw new WorkspaceException(
           directory
               + " has a land that is not settled; piton land settles it, and --clean discards it");
+    }
+    if (PendingRebase.findRebase(workspace, state.base()) != null) {
+      throw new WorkspaceException(
+          directory
+              + " has an unfinished rebase; piton commit --resolved continues it, and --clean discards it");
     }
     boolean hasOwnDraft = workspace.hasOwnDraft(state);
     if (hasOwnDraft

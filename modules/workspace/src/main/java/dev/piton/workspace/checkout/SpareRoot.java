@@ -3,6 +3,7 @@ package dev.piton.workspace.checkout;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.piton.model.Digest;
+import dev.piton.model.FileMode;
 import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.DirectoryCursor;
@@ -46,20 +47,22 @@ final class SpareRoot {
   }
 
   /**
-   * Returns whether {@code directory}, a container's child {@code name}, is a spare still in use.
+   * Returns whether {@code directory}, a container's child {@code name}, is a spare that is still
+   * in use, or that may have files for its workspace's next checkout to save.
    */
   static boolean isRetained(String name, Directory directory) {
-    try (Directory metadata =
-        name.startsWith(NAME_PREFIX) ? directory.findDirectory(Layout.METADATA) : null) {
-      FileStatus owner = metadata == null ? null : metadata.findStatus(OWNER);
-      FileStatus retired = metadata == null ? null : metadata.findStatus(RETIRED);
-      return owner != null
-          && retired != null
-          && owner.changedNanos() <= retired.changedNanos()
-          && Instant.EPOCH
-              .plusNanos(retired.changedNanos())
+    try (Directory metadata = directory.findDirectory(Layout.METADATA)) {
+      if (metadata == null
+          || Instant.EPOCH
+              .plusNanos(metadata.getStatus().changedNanos())
               .plus(MAX_IDLE_TIME)
-              .isAfter(Instant.now());
+              .isBefore(Instant.now())) {
+        return false;
+      }
+      FileStatus owner = name.startsWith(NAME_PREFIX) ? metadata.findStatus(OWNER) : null;
+      FileStatus retired = owner == null ? null : metadata.findStatus(RETIRED);
+      return (owner != null && retired != null && owner.changedNanos() <= retired.changedNanos())
+          || SpareRecord.hasForeignChanges(directory);
     }
   }
 
@@ -70,14 +73,15 @@ final class SpareRoot {
   }
 
   /**
-   * Replaces the metadata of {@code spare}, which was a workspace's, with the marks of its owner.
+   * Replaces the metadata of {@code spare}, which was a workspace's, with its {@link SpareRecord}
+   * and the marks of its owner.
    */
-  static void markRetired(Directory spare, LockedWorkspace owner) {
-    spare.removeTree(Layout.METADATA);
-    disownSpare(owner);
-    owner.getMetadata().createFile(OWNER, false).close();
-    try (Directory metadata = spare.ensureDirectory(Layout.METADATA);
+  static void markRetired(Directory spare, SpareStamp stamp, LockedWorkspace owner) {
+    try (Directory metadata = spare.openDirectory(Layout.METADATA);
         FilePipeline pipeline = metadata.openPipeline()) {
+      SpareRecord.writeRecord(metadata, stamp);
+      disownSpare(owner);
+      owner.getMetadata().createFile(OWNER, false).close();
       pipeline.linkFiles(owner.getMetadata(), RepositoryPath.ROOT, List.of(OWNER));
       pipeline.flush();
       metadata.createFile(RETIRED, false).close();
@@ -86,47 +90,74 @@ final class SpareRoot {
 
   /**
    * Removes from {@code spare} whatever is not a link to one of {@link ReusePlan#linked}, and adds
-   * the others of those to {@code missing}.
+   * the others of those to {@code missing}. Returns false, having removed nothing, if that could
+   * lose a file that the checkout may not discard.
    */
-  static void removeStaleFiles(
+  static boolean tryRemoveStaleFiles(
       Directory spare, LockedWorkspace workspace, ReusePlan plan, EntrySpool missing) {
     try (var _ = MemoryCharge.openScope();
-        FilePipeline pipeline = spare.openPipeline();
+        EntrySpool stale = new EntrySpool(workspace, "stale");
+        Directory metadata = spare.openDirectory(Layout.METADATA)) {
+      List<TreeListing.Untracked> untracked =
+          findStaleFiles(spare, plan, missing, stale).getUntrackedFiles().stream()
+              .filter(file -> !file.getPathText().equals(Layout.METADATA))
+              .toList();
+      // This follows the scan, so it covers every file that the scan has found.
+      if (!plan.discardsLocalData() && SpareRecord.hasForeignChanges(spare)) {
+        return false;
+      }
+      SpareRecord.removeRecord(metadata);
+      removeFiles(spare, untracked, stale, new EntryCursor(plan.incoming));
+      return true;
+    }
+  }
+
+  /** The scan follows the old index, so it also enters the directories that keep no file. */
+  private static TreeListing findStaleFiles(
+      Directory spare, ReusePlan plan, EntrySpool missing, EntrySpool stale) {
+    EntryCursor linked = new EntryCursor(plan.linked);
+    return TreeListing.scanStatuses(
+        spare,
+        plan.target.getUncorrectedEntries().iterator(),
+        plan::isListed,
+        file -> {
+          IndexEntry kept = linked.advanceTo(file.getEntry().path(), _ -> {});
+          FileStatus status = file.getStatus();
+          if (kept == null) {
+            stale.appendEntry(file.getEntry());
+          } else if (status == null && kept.version().isSubtree()) {
+            throw new WorkspaceException(spare.describeChild("") + " changed during its scan");
+          } else if (status == null) {
+            missing.appendEntry(kept);
+          } else if (!status.isDirectory() && !kept.withContentStatus(status).equals(kept)) {
+            stale.appendEntry(kept);
+            missing.appendEntry(kept);
+          }
+        });
+  }
+
+  private static void removeFiles(
+      Directory spare,
+      List<TreeListing.Untracked> untracked,
+      EntrySpool stale,
+      EntryCursor incoming) {
+    try (FilePipeline pipeline = spare.openPipeline();
         DirectoryCursor cursor = new DirectoryCursor(spare)) {
-      TreeListing listing =
-          TreeListing.scanFiles(
-              spare,
-              workspace.getExecutableBit(),
-              plan.linked.iterator(),
-              plan::isListed,
-              file -> {
-                IndexEntry entry = file.getEntry();
-                FileStatus status = file.getStatus();
-                if (status == null && entry.version().isSubtree()) {
-                  throw new WorkspaceException(
-                      spare.describeChild("") + " changed during its scan");
-                } else if (status == null) {
-                  missing.appendEntry(entry);
-                } else if (!status.isDirectory()
-                    && !entry.withContentStatus(status).equals(entry)) {
-                  pipeline.removeFile(entry.path());
-                  missing.appendEntry(entry);
-                }
-              },
-              (_, _) -> {});
-      pipeline.flush();
-      for (TreeListing.Untracked file : listing.getUntrackedFiles()) {
+      for (TreeListing.Untracked file : untracked) {
         Directory parent = cursor.findDirectory(file.parent());
-        if (parent != null && !(file.parent().isRoot() && file.name().equals(Layout.METADATA))) {
+        if (parent != null) {
           parent.removeTree(file.name());
         }
       }
-      // The scan has not seen those of a directory that it did not list.
-      plan.outgoing.forEach(entry -> pipeline.removeFile(entry.path()));
+      stale.forEach(entry -> pipeline.removeFile(entry.path()));
       pipeline.flush();
       cursor.close();
-      EntryCursor incoming = new EntryCursor(plan.incoming);
-      for (IndexEntry entry : plan.outgoing) {
+      for (IndexEntry entry : stale) {
+        Directory parent =
+            entry.version().mode() == FileMode.SUBMODULE ? cursor.findParent(entry.path()) : null;
+        if (parent != null) {
+          parent.removeTree(entry.path().getName());
+        }
         if (incoming.advanceTo(entry.path(), _ -> {}) == null) {
           cursor.removeEmptyParents(entry.path(), RepositoryPath.ROOT);
         }

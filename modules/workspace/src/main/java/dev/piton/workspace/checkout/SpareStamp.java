@@ -55,7 +55,7 @@ record SpareStamp(long clockNanos, long rootHash) {
           index,
           path -> {
             unconfirmedCount.incrementAndGet();
-            pipeline.readStatus(
+            pipeline.tryReadStatus(
                 path,
                 status -> {
                   if (status.isDirectory()
@@ -70,19 +70,24 @@ record SpareStamp(long clockNanos, long rootHash) {
     return unconfirmedCount.get() == 0 && hashRoot(spare) == rootHash;
   }
 
+  void writeTo(Encoder encoder) {
+    encoder.writeSignedVarint(clockNanos).writeSignedVarint(rootHash);
+  }
+
+  static SpareStamp readFrom(Decoder decoder) {
+    return new SpareStamp(decoder.readSignedVarint(), decoder.readSignedVarint());
+  }
+
   /**
    * Follows {@link SpareRoot#markRetired}, and records that the spare has the inodes of the
    * workspace's current index.
    */
   void saveStamp(LockedWorkspace workspace) {
-    byte[] bytes =
-        new Encoder()
-            .writeVarint(readIndexFingerprint(workspace))
-            .writeSignedVarint(clockNanos)
-            .writeSignedVarint(rootHash)
-            .toByteArray();
+    Encoder encoder = new Encoder().writeVarint(readIndexFingerprint(workspace));
+    writeTo(encoder);
+
     try (OpenFile file = workspace.getMetadata().createFile(FILE_NAME, false)) {
-      file.writeBytes(bytes);
+      file.writeBytes(encoder.toByteArray());
     }
   }
 
@@ -92,7 +97,7 @@ record SpareStamp(long clockNanos, long rootHash) {
     try {
       Decoder decoder = new Decoder(bytes == null ? new byte[0] : bytes);
       return decoder.hasRemaining() && decoder.readVarint() == readIndexFingerprint(workspace)
-          ? new SpareStamp(decoder.readSignedVarint(), decoder.readSignedVarint())
+          ? readFrom(decoder)
           : null;
     } catch (CorruptDataException _) {
       return null;

@@ -39,6 +39,7 @@ final class StagingArea implements AutoCloseable {
   private Directory directory;
   private String name;
   private boolean keepsSpare;
+  private boolean hasAdoptedSpare;
   private @Nullable SpareStamp retiredStamp;
 
   /** Whether {@code name} may no longer be the staged directory. */
@@ -251,7 +252,10 @@ final class StagingArea implements AutoCloseable {
             && container.renameChild(spareName, container, name, Directory.RenameMode.REPLACE)) {
           unused = directory;
           directory = spare;
-          spare.removeTree(Layout.METADATA);
+          hasAdoptedSpare = true;
+          try (Directory metadata = spare.ensureDirectory(Layout.METADATA)) {
+            SpareRecord.removeOtherFiles(metadata);
+          }
         }
       } finally {
         unused.close();
@@ -283,11 +287,9 @@ final class StagingArea implements AutoCloseable {
       RootExchange.removeRecords(workspace);
       return false;
     }
-    try {
-      changeRoot.run();
-    } finally {
-      container.renameChild(name, parent, targetName, Directory.RenameMode.EXCHANGE);
-    }
+    // A failure leaves the complete substitute at the path, as a kill does.
+    changeRoot.run();
+    container.renameChild(name, parent, targetName, Directory.RenameMode.EXCHANGE);
     // A file that was written by its path meanwhile must be saved.
     if (stamp != null
         && isUnchanged(stamp)
@@ -295,7 +297,7 @@ final class StagingArea implements AutoCloseable {
             name, container, SpareRoot.getName(targetName), Directory.RenameMode.NO_REPLACE)) {
       RootExchange.removeRecords(workspace);
       try {
-        SpareRoot.markRetired(directory, workspace);
+        SpareRoot.markRetired(directory, stamp, workspace);
         retiredStamp = stamp;
       } catch (SystemCallException _) {
         // The next checkout removes a spare without marks.
@@ -309,6 +311,20 @@ final class StagingArea implements AutoCloseable {
   /** Returns null unless {@link #trySubstitute} has kept this area as a spare. */
   @Nullable SpareStamp findRetiredStamp() {
     return retiredStamp;
+  }
+
+  boolean hasAdoptedSpare() {
+    return hasAdoptedSpare;
+  }
+
+  /** Moves the files that another process wrote into an unused spare to {@link Layout#SAVED}. */
+  void saveForeignFiles(LockedWorkspace workspace) {
+    if (hasAdoptedSpare && !isPublished && SpareRecord.tryRecordExpectedFiles(directory)) {
+      isPublished = true;
+      container.renameChild(
+          name, workspace.getMetadata(), DisplacedTree.NAME, Directory.RenameMode.REPLACE);
+      DisplacedTree.removeFiles(workspace);
+    }
   }
 
   boolean keepsSpare() {

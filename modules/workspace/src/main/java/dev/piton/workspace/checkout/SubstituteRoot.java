@@ -89,7 +89,14 @@ final class SubstituteRoot {
         area,
         name,
         (substitute, metadata) -> {
-          if (!linkChanges(substitute, metadata, plan, linked, hasSameAccess, relinked)) {
+          if (!linkChanges(
+              substitute,
+              metadata,
+              area.hasAdoptedSpare(),
+              plan,
+              linked,
+              hasSameAccess,
+              relinked)) {
             return false;
           } else if (area.keepsSpare()) {
             DisplacedTree.deferList(metadata);
@@ -178,6 +185,7 @@ final class SubstituteRoot {
   private boolean linkChanges(
       Directory substitute,
       Directory metadata,
+      boolean isAdopted,
       ReusePlan plan,
       EntrySpool linked,
       boolean hasSameAccess,
@@ -188,12 +196,14 @@ final class SubstituteRoot {
             root, plan.directories, metadata.readAccess()::equalsExceptPermissions)) {
       return false;
     }
-    if (substitute.listNames().size() == 1) {
+    if (!isAdopted) {
       FileLinks.linkFiles(root, substitute, linked);
-    } else {
-      SpareRoot.removeStaleFiles(substitute, workspace, plan, relinked);
+    } else if (SpareRoot.tryRemoveStaleFiles(substitute, workspace, plan, relinked)) {
       FileLinks.linkFiles(root, substitute, relinked);
+    } else {
+      return false;
     }
+
     FileLinks.linkFiles(transaction.getStaging(), substitute, plan.incoming);
     return hasSameAccess || tryCopyPermissions(substitute, plan.directories);
   }

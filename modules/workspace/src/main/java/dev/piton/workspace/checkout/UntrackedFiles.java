@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -42,6 +43,9 @@ final class UntrackedFiles {
 
   private final List<TreeListing.Untracked> removedFiles = new ArrayList<>();
   private final List<TreeListing.Untracked> keptFiles = new ArrayList<>();
+
+  /** The kept files of each nested repository that becomes an ordinary tracked directory. */
+  private final List<TreeListing.Untracked> exposedFiles = new ArrayList<>();
 
   /**
    * With {@code keptFileRules}, nested repositories and the files that it ignores are kept, unless
@@ -71,17 +75,37 @@ final class UntrackedFiles {
     this.workspace = workspace;
     this.keptFileRules = keptFileRules;
     try (DirectoryCursor cursor = new DirectoryCursor(workspace.getRoot())) {
+      PathSelection repositories = findRepositories(cursor, listing);
       for (TreeListing.Untracked file : listing.getUntrackedFiles()) {
         boolean isReserved =
             file.parent().isRoot() && Layout.isReserved(workspace.getRoot(), file.name());
-        if (!isReserved && !divideFiles(cursor, file, false)) {
+        if (!isReserved && !divideFiles(cursor, file, repositories.contains(file.parent()))) {
           removedFiles.add(file);
         }
       }
     }
   }
 
-  private static NavigableSet<RepositoryPath> collectPaths(List<TreeListing.Untracked> files) {
+  /** Returns the tracked directories and the submodules that are nested repositories. */
+  private PathSelection findRepositories(DirectoryCursor cursor, TreeListing listing) {
+    List<RepositoryPath> roots = new ArrayList<>();
+    for (TreeListing.Untracked file : listing.getUntrackedFiles()) {
+      Directory directory =
+          keptFileRules != null
+                  && !file.parent().isRoot()
+                  && Layout.isRepositoryMetadata(file.name())
+              ? cursor.findDirectory(file.parent())
+              : null;
+      if (directory != null
+          && (listing.isSubmodule(file.parent())
+              || Layout.isCheckoutRoot(directory, List.of(file.name())))) {
+        roots.add(file.parent());
+      }
+    }
+    return PathSelection.of(roots);
+  }
+
+  static NavigableSet<RepositoryPath> collectPaths(List<TreeListing.Untracked> files) {
     return files.stream()
         .map(file -> Layout.resolveIfLegal(file.parent(), file.name()))
         .filter(Objects::nonNull)
@@ -103,12 +127,22 @@ final class UntrackedFiles {
             || (!isReplacedByFile(file.parent())
                 && keptFileRules.isIgnored(file.parent(), file.name(), isDirectory));
     if (isKept && !hasIncomingWithin(path)) {
+      if (!isInRepository && Layout.isRepositoryMetadata(file.name())) {
+        exposedFiles.add(file);
+      }
       return keptFiles.add(file);
     }
     List<TreeListing.Untracked> children = listChildren(cursor, file);
     boolean isRepository =
         isInRepository
             || children.stream().anyMatch(child -> Layout.isRepositoryMetadata(child.name()));
+    if (isRepository
+        && !isInRepository
+        && path != null
+        && hasIncomingWithin(path)
+        && !isCheckoutRoot(cursor, path, children)) {
+      exposedFiles.addAll(children);
+    }
     List<TreeListing.Untracked> removedChildren =
         children.stream().filter(child -> !divideFiles(cursor, child, isRepository)).toList();
     if (removedChildren.size() == children.size()) {
@@ -116,6 +150,14 @@ final class UntrackedFiles {
     }
     removedFiles.addAll(removedChildren);
     return true;
+  }
+
+  private static boolean isCheckoutRoot(
+      DirectoryCursor cursor, RepositoryPath path, List<TreeListing.Untracked> children) {
+    Directory directory = cursor.findDirectory(path);
+    return directory != null
+        && Layout.isCheckoutRoot(
+            directory, children.stream().map(TreeListing.Untracked::name).toList());
   }
 
   private boolean hasIncomingWithin(@Nullable RepositoryPath path) {
@@ -190,6 +232,10 @@ final class UntrackedFiles {
   /** Returns whether an incoming file is at, above or below an untracked one. */
   boolean overlapsIncoming() {
     return !incoming.isEmpty();
+  }
+
+  Set<RepositoryPath> getExposedPaths() {
+    return collectPaths(exposedFiles);
   }
 
   List<TreeListing.Untracked> getRemovedFiles() {

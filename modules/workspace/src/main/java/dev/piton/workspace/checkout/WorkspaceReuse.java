@@ -86,15 +86,14 @@ final class WorkspaceReuse {
     if (plan.findChangedSubtree() != null || state == null || !state.base().equals(base)) {
       PathMarks.WRITTEN_MOUNTS.addPaths(workspace, plan.getMountPoints());
     }
-    try (EntrySpool links = new EntrySpool(workspace, "unplanned");
-        StagingArea spare = openSpare(parent, name, links)) {
-      if (spare != null || request.isInPlace() || !tryExchange(parent, name)) {
-        changeInPlace(parent, name, spare);
-      }
+    if (!tryChangeWithSpare(parent, name) && (request.isInPlace() || !tryExchange(parent, name))) {
+      changeInPlace(parent, name, null);
     }
+
     if (!request.discardsLocalData()) {
       PathMarks.removeAll(workspace);
     }
+    PathMarks.EXPOSED.addPaths(workspace, planner.getUntracked().getExposedPaths());
     if (hadWrittenMounts) {
       try (LocalFiles files = new LocalFiles(workspace.getRoot())) {
         MaskedPaths.forgetFormerMounts(workspace, files, List.of());
@@ -104,8 +103,32 @@ final class WorkspaceReuse {
     return base;
   }
 
-  /** Returns a substitute that is worth keeping, for which the plan is then complete, or null. */
-  private @Nullable StagingArea openSpare(Directory parent, String name, EntrySpool links) {
+  /** Returns false, having changed no file of the workspace, if it has no usable spare. */
+  private boolean tryChangeWithSpare(Directory parent, String name) {
+    try (EntrySpool links = new EntrySpool(workspace, "unplanned");
+        StagingArea spare = openSpare(parent, name)) {
+      if (spare == null) {
+        return false;
+      }
+      try {
+        planSpare(spare, links);
+        if (changeInPlace(parent, name, spare)) {
+          return true;
+        }
+      } finally {
+        if (!request.discardsLocalData()) {
+          spare.saveForeignFiles(workspace);
+        }
+      }
+    }
+    isSpareStamped = false;
+    // The removal of the spare's links has changed the status of the workspace's files.
+    planner.refillPlan();
+    return false;
+  }
+
+  /** Returns a substitute that is worth keeping, or null. */
+  private @Nullable StagingArea openSpare(Directory parent, String name) {
     RepositoryPath subtree = plan.findChangedSubtree();
     if (scope == null
         || subtree == null
@@ -116,34 +139,23 @@ final class WorkspaceReuse {
             workspace.getRoot(), plan.directories, planner.readDefaultAccess()::equals)) {
       return null;
     }
-    StagingArea spare = StagingArea.tryOpenSubstitute(parent, name, workspace, true);
-    if (spare != null) {
-      try {
-        isSpareStamped = matchesStamp(spare.getDirectory());
-        boolean isEmpty = !isSpareStamped && spare.getDirectory().listNames().isEmpty();
-        if (isEmpty && tryListLinks(spare.getDirectory(), links)) {
-          unplannedLinks = links;
-        } else if (!isSpareStamped) {
-          if (isEmpty) {
-            scope.expandSubtree(RepositoryPath.ROOT);
-          } else {
-            scope.expandDifferences(spare.getDirectory(), planner.readDefaultAccess());
-          }
-          planner.refillPlan();
-        }
-        if (!plan.editedPaths.isEmpty()) {
-          // Only its status identifies an edit, and removing its link in the spare changes that.
-          try (EntrySpool missing = new EntrySpool(workspace, "missing")) {
-            SpareRoot.removeStaleFiles(spare.getDirectory(), workspace, plan, missing);
-          }
-          planner.refillPlan();
-        }
-      } catch (RuntimeException | Error e) {
-        spare.close();
-        throw e;
+    return StagingArea.tryOpenSubstitute(parent, name, workspace, true);
+  }
+
+  /** Extends the plan by whatever {@code spare} lacks. */
+  private void planSpare(StagingArea spare, EntrySpool links) {
+    if (spare.hasAdoptedSpare()) {
+      isSpareStamped = matchesStamp(spare.getDirectory());
+      if (!isSpareStamped) {
+        requireNonNull(scope).expandDifferences(spare.getDirectory(), planner.readDefaultAccess());
+        planner.refillPlan();
       }
+    } else if (tryListLinks(spare.getDirectory(), links)) {
+      unplannedLinks = links;
+    } else {
+      requireNonNull(scope).expandSubtree(RepositoryPath.ROOT);
+      planner.refillPlan();
     }
-    return spare;
   }
 
   /**
@@ -186,7 +198,8 @@ final class WorkspaceReuse {
     }
   }
 
-  private void changeInPlace(Directory parent, String name, @Nullable StagingArea spare) {
+  /** Returns false, having changed nothing, if {@code spare} is an earlier one that fails. */
+  private boolean changeInPlace(Directory parent, String name, @Nullable StagingArea spare) {
     boolean needsSubstitute = plan.findChangedSubtree() != null && canSubstitute();
     if (needsSubstitute && spare == null) {
       planner.expandPlan(RepositoryPath.ROOT);
@@ -217,6 +230,9 @@ final class WorkspaceReuse {
                       .tryPublishChanges(area, name, plan, linked, hasSameAccess, relinked);
         }
       }
+      if (!isSubstituted && spare != null && spare.hasAdoptedSpare()) {
+        return false;
+      }
       SpareStamp stamp = spare == null ? null : spare.findRetiredStamp();
       if (isSubstituted) {
         finishExchange(
@@ -234,6 +250,7 @@ final class WorkspaceReuse {
         }
       }
     }
+    return true;
   }
 
   /** A build may write among the kept files at any time, and a substitute would displace that. */

@@ -15,8 +15,9 @@ public final class ExpectedChildren {
     EQUAL,
     /** Each expected file has its fingerprint, but the other names differ. */
     EQUAL_FILES,
-    /** Also for a directory that could not be compared. */
-    DIFFERENT
+    DIFFERENT,
+    /** The path may be absent, or no directory. The launcher reports this as an error. */
+    NOT_COMPARED
   }
 
   static final int HEADER_BYTES = 2 * Long.BYTES;

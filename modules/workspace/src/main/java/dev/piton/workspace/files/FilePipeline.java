@@ -72,8 +72,8 @@ public interface FilePipeline extends AutoCloseable {
   void listDirectory(RepositoryPath path, Consumer<Map<String, FileStatus>> listener);
 
   /**
-   * Reports, in any order, DIFFERENT if {@code path} is no readable directory. With {@code access},
-   * it does so too for a mount point, and for a directory with another access.
+   * Reports, in any order, NOT_COMPARED if {@code path} is no readable directory. With {@code
+   * access}, a mount point and a directory with another access are DIFFERENT.
    */
   void compareDirectory(
       RepositoryPath path,
@@ -81,8 +81,11 @@ public interface FilePipeline extends AutoCloseable {
       @Nullable DirectoryAccess access,
       Consumer<ExpectedChildren.Outcome> listener);
 
-  /** Reports nothing after any failure, or for a file if the launcher is of 0.6.0. */
+  /** Reports nothing if {@code path} is absent. Any other failure is thrown. */
   void readStatus(RepositoryPath path, Consumer<FileStatus> listener);
+
+  /** As {@link #readStatus}, but reports nothing after any failure. */
+  void tryReadStatus(RepositoryPath path, Consumer<FileStatus> listener);
 
   /**
    * Renames {@code sourcePath} in {@code source} to {@code path}, which must be absent in an

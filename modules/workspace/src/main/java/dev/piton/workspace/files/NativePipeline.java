@@ -6,6 +6,7 @@ import dev.piton.model.Digest;
 import dev.piton.model.FileMode;
 import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.files.ExpectedChildren.Outcome;
+import dev.piton.workspace.files.FilePipeline.Piece;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -126,7 +127,7 @@ final class NativePipeline implements FilePipeline {
       Consumer<Outcome> listener) {
     // The root's descriptor is shared, and has a position.
     if (expected.isTooLarge() || path.isRoot()) {
-      listener.accept(Outcome.DIFFERENT);
+      listener.accept(Outcome.NOT_COMPARED);
       return;
     }
     byte[] data = expected.encode();
@@ -143,30 +144,38 @@ final class NativePipeline implements FilePipeline {
       DirectoryCursor cursor, RepositoryPath path, byte[] data, @Nullable DirectoryAccess access) {
     try {
       Directory directory = cursor.findDirectory(path);
+      if (directory == null) {
+        return Outcome.NOT_COMPARED;
+      }
       // Only an exchange depends on a directory's own status.
-      return directory == null
-              || (access != null
-                  && (directory.getStatus().isMountRoot()
-                      || !directory.readAccess().equals(access)))
+      return access != null
+              && (directory.getStatus().isMountRoot() || !directory.readAccess().equals(access))
           ? Outcome.DIFFERENT
           : ((NativeDirectory) directory).compareChildren(data);
+
     } catch (SystemCallException e) {
       if (e.getErrno() != Errno.EACCES) {
         throw e;
       }
-      return Outcome.DIFFERENT;
+      return Outcome.NOT_COMPARED;
     }
   }
 
   @Override
   public void readStatus(RepositoryPath path, Consumer<FileStatus> listener) {
-    submitAttempt(
-        path,
-        cursor -> {
-          Directory parent = cursor.findParent(path);
-          FileStatus status = parent == null ? null : parent.findStatus(path.getName());
-          return status == null ? () -> {} : () -> listener.accept(status);
-        });
+    submitAction(path, 0, cursor -> readStatusAt(cursor, path, listener));
+  }
+
+  @Override
+  public void tryReadStatus(RepositoryPath path, Consumer<FileStatus> listener) {
+    submitAttempt(path, cursor -> readStatusAt(cursor, path, listener));
+  }
+
+  private static Runnable readStatusAt(
+      DirectoryCursor cursor, RepositoryPath path, Consumer<FileStatus> listener) {
+    Directory parent = cursor.findParent(path);
+    FileStatus status = parent == null ? null : parent.findStatus(path.getName());
+    return status == null ? () -> {} : () -> listener.accept(status);
   }
 
   @Override

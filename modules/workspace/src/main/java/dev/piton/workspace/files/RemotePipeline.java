@@ -4,6 +4,7 @@ import dev.piton.model.Digest;
 import dev.piton.model.FileMode;
 import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.files.ExpectedChildren.Outcome;
+import dev.piton.workspace.files.FilePipeline.Piece;
 import dev.piton.workspace.files.JobChannel.Reply;
 import dev.piton.workspace.files.JobChannel.Request;
 import java.nio.BufferUnderflowException;
@@ -135,7 +136,7 @@ final class RemotePipeline implements FilePipeline {
       @Nullable DirectoryAccess access,
       Consumer<Outcome> listener) {
     if (expected.isTooLarge() || path.isRoot() || !channel.canCompare()) {
-      listener.accept(Outcome.DIFFERENT);
+      listener.accept(Outcome.NOT_COMPARED);
       return;
     }
     // With a value, the reply has the directory's status and attributes.
@@ -153,9 +154,11 @@ final class RemotePipeline implements FilePipeline {
               (reply.result() == 0 || reply.result() == 1)
                   && (access == null || hasAccess(reply, access));
           listener.accept(
-              !isComparable
-                  ? Outcome.DIFFERENT
-                  : reply.result() == 0 ? Outcome.EQUAL : Outcome.EQUAL_FILES);
+              reply.result() < 0
+                  ? Outcome.NOT_COMPARED
+                  : !isComparable
+                      ? Outcome.DIFFERENT
+                      : reply.result() == 0 ? Outcome.EQUAL : Outcome.EQUAL_FILES);
         });
   }
 
@@ -172,6 +175,14 @@ final class RemotePipeline implements FilePipeline {
 
   @Override
   public void readStatus(RepositoryPath path, Consumer<FileStatus> listener) {
+    submitRequest(
+        new Request(JobOperation.READ_STATUS, rootHandle, path.toString()),
+        Directory::isNoDirectory,
+        reply -> listener.accept(FileStatus.readFrom(reply.wrapBytes())));
+  }
+
+  @Override
+  public void tryReadStatus(RepositoryPath path, Consumer<FileStatus> listener) {
     submitRequest(
         new Request(JobOperation.READ_STATUS, rootHandle, path.toString()),
         _ -> true,

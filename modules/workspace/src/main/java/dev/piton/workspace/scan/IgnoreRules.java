@@ -48,9 +48,14 @@ public final class IgnoreRules implements AutoCloseable {
 
   /**
    * @param extraRules those of a local file above the checked-out paths, which can only ignore more
+   * @param removesIgnoreFile whether the command removes the directory's own ignore file
    */
   private record Level(
-      RepositoryPath path, IgnoreFile rules, IgnoreFile extraRules, boolean isIgnored) {
+      RepositoryPath path,
+      IgnoreFile rules,
+      IgnoreFile extraRules,
+      boolean isIgnored,
+      boolean removesIgnoreFile) {
     @Nullable Boolean findVerdict(String relativePath, boolean isDirectory) {
       if (Objects.equals(extraRules.findVerdict(relativePath, isDirectory), true)) {
         return true;
@@ -133,7 +138,9 @@ public final class IgnoreRules implements AutoCloseable {
       String component = parent.getComponentBelow(ancestor);
       enterDirectory(ancestor.resolve(component), matchChild(component, true));
     }
-    return matchChild(name, isDirectory);
+    // Without its own rules such a file may be ignored, but it would have them if it stayed.
+    return !(levels.getLast().removesIgnoreFile() && !isDirectory && name.equals(FILE_NAME))
+        && matchChild(name, isDirectory);
   }
 
   private boolean matchChild(String name, boolean isDirectory) {
@@ -178,7 +185,8 @@ public final class IgnoreRules implements AutoCloseable {
     levels.add(createLevel(directoryPath, readRules(path), false));
     if (isRemovedUnlessIgnored.test(path) && !matchChild(FILE_NAME, false)) {
       levels.removeLast();
-      levels.add(createLevel(directoryPath, NO_RULES, false));
+      Level level = createLevel(directoryPath, NO_RULES, false);
+      levels.add(new Level(directoryPath, level.rules(), level.extraRules(), false, true));
     }
   }
 
@@ -188,8 +196,8 @@ public final class IgnoreRules implements AutoCloseable {
     IgnoreFile inherited =
         path == null || selection.contains(path) ? null : getInheritedFiles().get(path);
     return inherited == null
-        ? new Level(directoryPath, localRules, NO_RULES, isIgnored)
-        : new Level(directoryPath, inherited, localRules, isIgnored);
+        ? new Level(directoryPath, localRules, NO_RULES, isIgnored, false)
+        : new Level(directoryPath, inherited, localRules, isIgnored, false);
   }
 
   private IgnoreFile readRules(RepositoryPath path) {

@@ -368,17 +368,8 @@ public final class WorkspaceScanner {
     boolean isRoot =
         isNew
             ? names.stream().anyMatch(Layout::isRepositoryMetadata)
-            : isCheckoutRoot(child, names);
+            : Layout.isCheckoutRoot(child, names);
     scanDirectory(parent.enterChild(child, path, isRoot), names);
-  }
-
-  /** A tracked directory needs more evidence, since it may hold a test's copy of such metadata. */
-  private static boolean isCheckoutRoot(Directory directory, List<String> names) {
-    try (Directory git = names.contains(".git") ? directory.findDirectory(".git") : null) {
-      return git != null
-          ? git.findStatus("objects") != null
-          : names.contains(".git") || names.contains(Layout.METADATA);
-    }
   }
 
   private void reportAddition(RepositoryPath path, FileStatus status, boolean isCheckedOut) {

@@ -78,6 +78,9 @@ public final class DirtyDirectories {
                       record.getNameStart(),
                       record.getPathLength(),
                       fingerprint);
+              if (record.isSubmodule()) {
+                submitSubmodule(record.decodeEntry().path(), pipeline, access);
+              }
             }
 
             @Override
@@ -105,6 +108,26 @@ public final class DirtyDirectories {
             case EQUAL -> {}
             case EQUAL_FILES -> addListing(path);
             case DIFFERENT -> addDirectory(path);
+            case NOT_COMPARED -> {
+              // A file or a symlink may have its name, which only the parent's listing shows.
+              addDirectory(path);
+              addListing(path.isRoot() ? path : path.getParent());
+            }
+          }
+        });
+  }
+
+  /** A submodule is an entry of its parent, and also a directory that should be empty. */
+  private void submitSubmodule(
+      RepositoryPath path, FilePipeline pipeline, @Nullable DirectoryAccess access) {
+    pipeline.compareDirectory(
+        path,
+        new ExpectedChildren(IndexEntry.getFingerprintSeed()),
+        access,
+        outcome -> {
+          if (outcome != ExpectedChildren.Outcome.EQUAL) {
+            addDirectory(path);
+            addDirectory(path.getParent());
           }
         });
   }

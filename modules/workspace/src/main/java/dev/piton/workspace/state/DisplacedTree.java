@@ -18,7 +18,7 @@ import java.util.function.Consumer;
  * and is moved to {@link Layout#SAVED}.
  */
 public final class DisplacedTree {
-  static final String NAME = "displaced";
+  public static final String NAME = "displaced";
 
   /** Below the tree's metadata directory, where no process has its working directory. */
   private static final String DETACHED = "detached";

@@ -12,12 +12,12 @@ import java.util.Map;
 public final class FileStatuses {
   private FileStatuses() {}
 
-  /** Omits the paths for which {@link FilePipeline#readStatus} reports nothing. */
+  /** Omits every path whose status cannot be read, so a missing entry does not show absence. */
   public static Map<RepositoryPath, FileStatus> readAll(
       Directory root, Collection<RepositoryPath> paths) {
     Map<RepositoryPath, FileStatus> statuses = new HashMap<>();
     try (FilePipeline pipeline = root.openPipeline()) {
-      paths.forEach(path -> pipeline.readStatus(path, status -> statuses.put(path, status)));
+      paths.forEach(path -> pipeline.tryReadStatus(path, status -> statuses.put(path, status)));
       pipeline.flush();
     }
     return statuses;

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A file's mode and content, comparable between a tree and the disk. */
 public record FileVersion(FileMode mode, BlobId blob, long sizeBytes) {
+  /** The first byte of a submodule's encoding. */
+  static final char SUBMODULE_CODE = 's';
+
   /** On disk, every submodule is a directory whose content is not tracked. */
   public static final FileVersion SUBMODULE =
       new FileVersion(FileMode.SUBMODULE, new BlobId(new Digest(0, 0, 0, 0)), 0);
@@ -90,7 +93,7 @@ public record FileVersion(FileMode mode, BlobId blob, long sizeBytes) {
               case FILE -> 'f';
               case EXECUTABLE -> 'x';
               case SYMLINK -> 'l';
-              case SUBMODULE, DIRECTORY -> 's';
+              case SUBMODULE, DIRECTORY -> SUBMODULE_CODE;
             })
         .writeDigest(blob.digest())
         .writeVarint(sizeBytes);

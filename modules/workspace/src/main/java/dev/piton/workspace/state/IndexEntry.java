@@ -38,6 +38,12 @@ public record IndexEntry(RepositoryPath path, FileVersion version, long fingerpr
     return new IndexEntry(path, version, computeContentFingerprint(status), inode);
   }
 
+  /** Returns whether the fingerprint, of either kind, is that of {@code status}. */
+  boolean matchesStatus(FileStatus status) {
+    return fingerprint == computeFingerprint(status)
+        || fingerprint == computeContentFingerprint(status);
+  }
+
   /** Returns whether the file {@code path().getName()} with {@code status} has this version. */
   public boolean matchesFile(Directory directory, FileStatus status, ExecutableBit executableBit) {
     return fingerprint == computeFingerprint(status)

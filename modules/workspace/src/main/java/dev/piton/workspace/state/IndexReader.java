@@ -35,8 +35,12 @@ public final class IndexReader implements AutoCloseable {
 
   /** Opens the index of the state in {@code metadata}. */
   public static IndexReader openCurrent(Directory metadata) {
+    return new IndexReader(metadata, Layout.INDEX, readCurrentGeneration(metadata));
+  }
+
+  public static long readCurrentGeneration(Directory metadata) {
     byte[] state = requireNonNullElse(Directories.findContent(metadata, Layout.STATE), new byte[0]);
-    return new IndexReader(metadata, Layout.INDEX, WorkspaceState.decode(state).generation());
+    return WorkspaceState.decode(state).generation();
   }
 
   /** Returns whether {@code name} is a complete index of {@code generation}. */

@@ -4,7 +4,6 @@ import dev.piton.model.CorruptDataException;
 import dev.piton.model.Decoder;
 import dev.piton.model.Digest;
 import dev.piton.model.Encoder;
-import dev.piton.model.FileMode;
 import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.files.FileNames;
 import java.nio.ByteBuffer;
@@ -165,7 +164,7 @@ final class IndexRecord {
   }
 
   boolean isSubmodule() {
-    return block[modeOffset] == FileMode.SUBMODULE.getCode();
+    return block[modeOffset] == FileVersion.SUBMODULE_CODE;
   }
 
   long getFingerprint() {

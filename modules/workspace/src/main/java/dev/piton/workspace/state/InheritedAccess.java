@@ -22,8 +22,6 @@ import java.util.stream.Stream;
  * for, and then moved. That is needed only where the two would differ.
  */
 final class InheritedAccess {
-  /** Scans skip this name, and a checkout removes the empty directory that a kill leaves. */
-  private static final String TEMPORARY_NAME = Layout.STAGING_PREFIX + "access";
 
   private InheritedAccess() {}
 
@@ -43,21 +41,22 @@ final class InheritedAccess {
         return;
       }
     }
+    // A checkout removes the empty directory that a kill leaves.
+    String temporaryName = Layout.createTemporaryName();
     try {
       WriteAccess.runWritable(
           workspace,
           original,
           path,
           () -> {
-            original.discardEmptyDirectory(TEMPORARY_NAME);
-            if (original.createDirectory(TEMPORARY_NAME, 0777)
+            if (original.createDirectory(temporaryName, 0777)
                 && !original.renameChild(
-                    TEMPORARY_NAME, stagedParent, name, Directory.RenameMode.REPLACE)) {
-              original.discardEmptyDirectory(TEMPORARY_NAME);
+                    temporaryName, stagedParent, name, Directory.RenameMode.REPLACE)) {
+              original.discardEmptyDirectory(temporaryName);
             }
           });
     } catch (SystemCallException e) {
-      original.discardEmptyDirectory(TEMPORARY_NAME);
+      original.discardEmptyDirectory(temporaryName);
       // A directory that rejects this can get no file either, though its subdirectories may.
       if (!e.isUnsupported()) {
         throw e;

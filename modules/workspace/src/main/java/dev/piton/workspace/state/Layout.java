@@ -5,6 +5,7 @@ import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.files.Directory;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -17,9 +18,6 @@ public final class Layout {
 
   /** Starts the name of a directory in which checkouts of its siblings are staged. */
   public static final String STAGING_PREFIX = ".piton-staging-";
-
-  /** A name that tests whether a directory is writable. Scans skip it. */
-  public static final String PROBE = STAGING_PREFIX + "probe";
 
   /** Local files that an update had to move away. Only the user or a clean checkout removes it. */
   public static final String SAVED = "saved";
@@ -52,8 +50,29 @@ public final class Layout {
     return name.startsWith(STAGING_PREFIX) && STAGING_NAME.matcher(name).matches();
   }
 
+  /** Returns a name for a temporary file, which scans skip. A tree may hold any fixed name. */
+  public static String createTemporaryName() {
+    return STAGING_PREFIX + Long.toUnsignedString(ThreadLocalRandom.current().nextLong());
+  }
+
+  public static boolean hasRepositoryMetadata(Directory directory) {
+    return REPOSITORY_METADATA_NAMES.stream().anyMatch(name -> directory.findStatus(name) != null);
+  }
+
   public static boolean isRepositoryMetadata(String name) {
     return REPOSITORY_METADATA_NAMES.contains(name);
+  }
+
+  /**
+   * Returns whether the tracked {@code directory}, with the children {@code names}, is a nested
+   * repository. It needs more evidence than a new one, since it may hold a test's copy of metadata.
+   */
+  public static boolean isCheckoutRoot(Directory directory, List<String> names) {
+    try (Directory git = names.contains(".git") ? directory.findDirectory(".git") : null) {
+      return git != null
+          ? git.findStatus("objects") != null
+          : names.contains(".git") || names.contains(METADATA);
+    }
   }
 
   /**

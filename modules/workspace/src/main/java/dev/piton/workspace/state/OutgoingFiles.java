@@ -151,9 +151,7 @@ final class OutgoingFiles {
 
   /** Returns {@code status}, which precedes the rename, if it is as {@code entry} expects. */
   private static @Nullable FileStatus findVerified(IndexEntry entry, @Nullable FileStatus status) {
-    return status != null && IndexEntry.computeFingerprint(status) == entry.fingerprint()
-        ? status
-        : null;
+    return status != null && entry.matchesStatus(status) ? status : null;
   }
 
   /** A directory that gets a new file keeps its inode. */

@@ -134,8 +134,13 @@ public final class RootExchange {
   /** {@code directory} is the child {@code name} of a staging container. */
   public static boolean isFormerRoot(String name, Directory directory) {
     Matcher matcher = NAME.matcher(name);
-    return matcher.matches()
-        && !matcher.group(1).equals(Long.toHexString(directory.getStatus().inode()));
+    if (!matcher.matches()
+        || matcher.group(1).equals(Long.toHexString(directory.getStatus().inode()))) {
+      return false;
+    }
+    // A copy of the staged root has another inode, but unlike the former root it has the record.
+    return matcher.group(1).equals("0")
+        || !String.valueOf(findRecord(directory, RECORD_NAME)).endsWith("/" + name);
   }
 
   /**

@@ -228,7 +228,7 @@ public final class Transaction implements AutoCloseable {
       }
       if (names.contains(EXCHANGING)) {
         try (Directory staged = metadata.openDirectory(EXCHANGING)) {
-          if (SubtreeExchange.isDone(staged)) {
+          if (SubtreeExchange.isDone(staged, workspace.getExecutableBit())) {
             finishExchange(metadata, staged);
           } else {
             discardPhase(metadata, EXCHANGING);

@@ -11,10 +11,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -73,13 +75,17 @@ public final class TreeListing {
       new FileStatus(0040000, 0, 0, 0, 0, 0, 0, 0, 0, false);
 
   private final Directory root;
-  private final ExecutableBit executableBit;
+
+  /** Null if no file is compared with its entry. */
+  private final @Nullable ExecutableBit executableBit;
+
   private final Predicate<RepositoryPath> isListed;
 
   /** The current batch's children of the directories that are not listed. */
   private final Map<RepositoryPath, FileStatus> singleStatuses = new HashMap<>();
 
   private final List<Untracked> untrackedFiles = new ArrayList<>();
+  private final Set<RepositoryPath> nonEmptySubmodules = new HashSet<>();
   private final Deque<Level> levels = new ArrayDeque<>();
   private RepositoryPath lastParent = RepositoryPath.ROOT;
 
@@ -89,7 +95,7 @@ public final class TreeListing {
   private long peakBytes;
 
   private TreeListing(
-      Directory root, ExecutableBit executableBit, Predicate<RepositoryPath> isListed) {
+      Directory root, @Nullable ExecutableBit executableBit, Predicate<RepositoryPath> isListed) {
     this.isListed = isListed;
     this.root = root;
     this.executableBit = executableBit;
@@ -107,7 +113,7 @@ public final class TreeListing {
    */
   public static TreeListing scanFiles(
       Directory root,
-      ExecutableBit executableBit,
+      @Nullable ExecutableBit executableBit,
       Iterator<IndexEntry> entries,
       Predicate<RepositoryPath> isListed,
       Consumer<Tracked> fileListener,
@@ -128,7 +134,16 @@ public final class TreeListing {
     return listing;
   }
 
-  /** As above, for a caller that needs only the tracked files. */
+  /** As above, but reads no file, so {@link Tracked#isUnchanged} is false. */
+  public static TreeListing scanStatuses(
+      Directory root,
+      Iterator<IndexEntry> entries,
+      Predicate<RepositoryPath> isListed,
+      Consumer<Tracked> listener) {
+    return scanFiles(root, null, entries, isListed, listener, (_, _) -> {});
+  }
+
+  /** As {@link #scanFiles}, for a caller that needs only the tracked files. */
   public static void visitFiles(
       Directory root,
       ExecutableBit executableBit,
@@ -181,7 +196,9 @@ public final class TreeListing {
       }
       pipeline.flush();
     }
-    verifySubstitutes(files);
+    if (executableBit != null) {
+      verifySubstitutes(files);
+    }
     return files;
   }
 
@@ -237,6 +254,9 @@ public final class TreeListing {
     } else if (file.entry.version().mode() == FileMode.SUBMODULE) {
       enterDirectory(path, listings, directories);
       file.status = directories.get(path);
+      if (!levels.getLast().children().isEmpty()) {
+        nonEmptySubmodules.add(path);
+      }
     } else {
       file.status = matchChild(path, false);
     }
@@ -297,12 +317,10 @@ public final class TreeListing {
   private void verifyContent(Tracked file, FilePipeline pipeline) {
     FileStatus status = file.status;
     IndexEntry entry = file.entry;
-    if (status == null) {
+    if (status == null || executableBit == null) {
       return;
     }
-    if (status.isDirectory()
-        || IndexEntry.computeFingerprint(status) == entry.fingerprint()
-        || IndexEntry.computeContentFingerprint(status) == entry.fingerprint()) {
+    if (status.isDirectory() || entry.matchesStatus(status)) {
       file.isUnchanged = true;
     } else if (entry.hasModeAndSizeOf(status, executableBit)) {
       pipeline.hashFile(
@@ -315,6 +333,11 @@ public final class TreeListing {
   /** Includes the names that {@link Layout#isReserved} reserves. */
   public List<Untracked> getUntrackedFiles() {
     return untrackedFiles;
+  }
+
+  /** {@code parent} is that of an untracked file. */
+  public boolean isSubmodule(RepositoryPath parent) {
+    return nonEmptySubmodules.contains(parent);
   }
 
   /** Returns the most memory that the scan held. */

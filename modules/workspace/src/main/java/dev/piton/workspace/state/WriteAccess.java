@@ -30,10 +30,11 @@ final class WriteAccess {
   /** Throws unless {@link #callWritable} can change {@code directory}. */
   static void checkWritable(Directory directory) {
     // A read-only mount rejects even the removal of an absent name.
-    directory.removeEmptyDirectory(Layout.PROBE);
+    String name = Layout.createTemporaryName();
+    directory.removeEmptyDirectory(name);
     if (directory.getStatus().ownerId() != directory.getEffectiveUserId()) {
-      directory.createDirectory(Layout.PROBE, 0700);
-      directory.removeEmptyDirectory(Layout.PROBE);
+      directory.createDirectory(name, 0700);
+      directory.removeEmptyDirectory(name);
     }
   }
 

@@ -11,9 +11,12 @@ import dev.piton.model.PathSelection;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeDiff;
+import dev.piton.model.TreeValue;
 import dev.piton.workspace.checkout.ContentFetcher;
 import dev.piton.workspace.checkout.Differences;
 import dev.piton.workspace.checkout.StagingSink;
+import dev.piton.workspace.files.Directory;
+import dev.piton.workspace.files.DirectoryCursor;
 import dev.piton.workspace.scan.IgnoreRules;
 import dev.piton.workspace.scan.LocalFiles;
 import dev.piton.workspace.scan.MaskedPaths;
@@ -21,6 +24,7 @@ import dev.piton.workspace.scan.WorkspaceScanner;
 import dev.piton.workspace.state.Base;
 import dev.piton.workspace.state.IndexEntry;
 import dev.piton.workspace.state.IndexReader;
+import dev.piton.workspace.state.Layout;
 import dev.piton.workspace.state.LockedWorkspace;
 import dev.piton.workspace.state.PathMarks;
 import dev.piton.workspace.state.Transaction;
@@ -28,6 +32,7 @@ import dev.piton.workspace.state.WorkspaceException;
 import dev.piton.workspace.state.WorkspaceState;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -133,7 +138,9 @@ public final class Updater {
                     .withUnresolvedPaths(unresolvedPaths)));
       }
       // These marks precede the intent, and have no effect if the update fails.
+      markSubmoduleFiles(workspace, differences);
       if (changesInheritedRules
+          || addsFileToRepository(workspace, differences)
           || Stream.of(plan.outgoing, plan.incoming, plan.merged)
               .flatMap(files -> files.keySet().stream())
               .anyMatch(IgnoreRules::isIgnoreFile)) {
@@ -147,6 +154,49 @@ public final class Updater {
       return new UpdateResult(
           base, differences.size(), List.copyOf(plan.mergedPaths), List.copyOf(plan.conflictPaths));
     }
+  }
+
+  /**
+   * No scan shows the files in a submodule's directory, so its removal must not make them changes.
+   */
+  private static void markSubmoduleFiles(
+      LockedWorkspace workspace, List<TreeDiff.Difference> differences) {
+    List<RepositoryPath> paths = new ArrayList<>();
+    try (DirectoryCursor cursor = new DirectoryCursor(workspace.getRoot())) {
+      for (TreeDiff.Difference difference : differences) {
+        Directory directory =
+            difference.oldValue() instanceof TreeValue.Submodule
+                    && !(difference.newValue() instanceof TreeValue.Submodule)
+                ? cursor.findDirectory(difference.path())
+                : null;
+        if (directory != null) {
+          directory.listNames().stream()
+              .map(name -> Layout.resolveIfLegal(difference.path(), name))
+              .filter(Objects::nonNull)
+              .forEach(paths::add);
+        }
+      }
+    }
+    PathMarks.EXPOSED.addPaths(workspace, paths);
+  }
+
+  /** Returns whether a new file may make a nested repository an ordinary tracked directory. */
+  private static boolean addsFileToRepository(
+      LockedWorkspace workspace, List<TreeDiff.Difference> differences) {
+    Set<RepositoryPath> visitedPaths = new HashSet<>();
+    try (DirectoryCursor cursor = new DirectoryCursor(workspace.getRoot())) {
+      for (TreeDiff.Difference difference : differences) {
+        for (RepositoryPath path = difference.path().getParent();
+            difference.oldValue() == null && !path.isRoot() && visitedPaths.add(path);
+            path = path.getParent()) {
+          Directory directory = cursor.findDirectory(path);
+          if (directory != null && Layout.hasRepositoryMetadata(directory)) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
   }
 
   /** A committed path is already as the target has it, or holds a later edit. */

@@ -1,0 +1,189 @@
+package dev.piton.workspace;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.piton.api.Revision;
+import dev.piton.merge.DraftRewriter;
+import dev.piton.testing.InMemoryRepository;
+import dev.piton.workspace.checkout.Checkout;
+import dev.piton.workspace.checkout.CheckoutRequest;
+import dev.piton.workspace.commit.Drafts;
+import dev.piton.workspace.commit.Rebases;
+import dev.piton.workspace.files.SystemCalls;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A command neither destroys nor commits a file that {@code status} has not shown. */
+class LocalDataTest extends WorkspaceFixture {
+  private void checkOutMain(boolean isClean, boolean isInPlace, SystemCalls calls) {
+    Checkout.checkOut(
+        repository,
+        new CheckoutRequest(
+            getRoot(), List.of(), Revision.main(), isClean, false, isInPlace, parent),
+        (_, _, _) -> {},
+        calls);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "vendor/module,.git/objects/pack",
+    "vendor/module,.hg/requires",
+    "vendor,.git/objects/pack"
+  })
+  void keepIgnoredKeepsARepositoryAtATrackedPath(String directory, String marker)
+      throws IOException {
+    checkOut(Map.of("vendor/module", "submodule:", "vendor/README", "file:"));
+    writeFile(directory + "/" + marker, "");
+    writeFile(directory + "/src/library.c", "the only copy");
+
+    checkOutKeepingIgnored(false);
+    checkOutKeepingIgnored(true);
+
+    assertThat(getRoot().resolve(directory + "/src/library.c")).hasContent("the only copy");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"*\n!.gitignore\n", "!*\n"})
+  void keepIgnoredRemovesAnIgnoreFileThatIncludesItself(String rules) throws IOException {
+    checkOut(Map.of(".gitignore", "file:.*"));
+    writeFile("out/.gitignore", rules);
+
+    checkOutKeepingIgnored(true);
+
+    assertThat(listChanges()).isEmpty();
+  }
+
+  @Test
+  void filesOfARemovedSubmoduleAreNoChanges() throws IOException {
+    checkOut(Map.of("vendor/module", "submodule:", "README", "file:"));
+    writeFile("vendor/module/src/library.c", "unpacked");
+    repository.replaceFiles(Map.of("README", "file:"));
+
+    update(false);
+
+    assertThat(listChanges()).isEmpty();
+    assertThat(getRoot().resolve("vendor/module/src/library.c")).hasContent("unpacked");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repositoryThatGetsATrackedFileHasNoChanges(boolean isCheckout) throws IOException {
+    checkOut(Map.of("README", "file:"));
+    writeFile("tool/.hg/requires", "");
+    writeFile("tool/main.c", "the only copy");
+    repository.replaceFiles(Map.of("README", "file:", "tool/BUILD", "file:"));
+
+    if (isCheckout) {
+      checkOutKeepingIgnored(true);
+    } else {
+      update(false);
+    }
+
+    assertThat(listChanges()).isEmpty();
+    assertThat(getRoot().resolve("tool/main.c")).hasContent("the only copy");
+  }
+
+  @Test
+  void checkoutKeepsTrackedFilesWithTemporaryNames() throws IOException {
+    Map<String, String> files =
+        new TreeMap<>(Map.of("app/.piton-staging-probe", "file:", "app/a", "file:old"));
+    checkOut(Map.copyOf(files));
+    files.put("app/a", "file:new");
+    repository.replaceFiles(files);
+
+    checkOutMain(false, true, SystemCalls.getNative());
+
+    assertThat(readFiles()).isEqualTo(files);
+  }
+
+  @Test
+  void cleanCheckoutDiscardsAnEditWithAHardLink() throws IOException {
+    checkOut(Map.of("app/a", "file:old"));
+    writeFile("app/a", "edited");
+    Files.createLink(getRoot().resolve("link"), getRoot().resolve("app/a"));
+    waitForClockTick(getRoot().resolve("link"));
+
+    checkOutMain(true, true, SystemCalls.getNative());
+
+    assertThat(getRoot().resolve(".piton/saved")).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void checkoutRefusesToDestroyAnEditThatChangedNoTime(boolean isInPlace) throws IOException {
+    checkOut(Map.of("app/a", "file:old", "app/b", "file:old"));
+    Path file = getRoot().resolve("app/a");
+    try (Arena arena = Arena.ofConfined();
+        FileChannel channel =
+            FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+      MemorySegment mapping = channel.map(FileChannel.MapMode.READ_WRITE, 0, 3, arena);
+      // Only the first write to a page sets the file's times.
+      mapping.set(ValueLayout.JAVA_BYTE, 0, (byte) 'o');
+      waitForClockTick(file);
+      assertThat(listChanges()).isEmpty();
+      mapping.set(ValueLayout.JAVA_BYTE, 0, (byte) 'X');
+    }
+    repository.replaceFiles(Map.of("app/a", "file:new", "app/b", "file:new"));
+
+    assertThatThrownBy(() -> checkOutMain(false, isInPlace, SystemCalls.getNative()))
+        .hasMessageContaining("app/a");
+
+    assertThat(file).hasContent("Xld");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"app/a", "app/added", "app/b/below"})
+  void copyOfAKilledCheckoutHasNoChanges(String path) throws Exception {
+    Map<String, String> oldFiles =
+        Map.of("README", "file:", "app/a", "file:old", "app/b", "file:old", "app/c", "file:old");
+    Map<String, String> newFiles =
+        new TreeMap<>(Map.of("README", "file:", "app/a", "file:old", "app/c", "file:old"));
+    newFiles.put(path, "file:new");
+    boolean wasReached = true;
+    for (int renameIndex = 0; wasReached; renameIndex++) {
+      checkOut(oldFiles);
+      repository.replaceFiles(newFiles);
+      Failpoint failpoint = new Failpoint(Failpoint.Fault.CRASH, 0);
+      AtomicInteger remainingCount = new AtomicInteger(renameIndex);
+      SystemCalls calls =
+          (call, first, second, third, fourth, fifth) ->
+              (remainingCount.addAndGet(call == SystemCalls.Call.RENAMEAT2 ? -1 : 0) < 0
+                      ? failpoint
+                      : SystemCalls.getNative())
+                  .invoke(call, first, second, third, fourth, fifth);
+      wasReached = failpoint.runCommand(() -> checkOutMain(false, false, calls));
+
+      runShell("cd ..; cp -a workspace copy; rm -r workspace; mv copy workspace");
+
+      assertThat(listChanges()).as("rename=%d", renameIndex).isEmpty();
+    }
+  }
+
+  @Test
+  void checkoutRefusesAnUnfinishedRebase() throws IOException {
+    checkOut(Map.of("a", "file:base\n"));
+    writeFile("a", "local\n");
+    runCommand(workspace -> Drafts.commitChanges(workspace, createCommit("local")));
+    repository.replaceFiles(Map.of("a", "file:main\n"));
+    runCommand(workspace ->
+        new Rebases(workspace, new DraftRewriter(repository), InMemoryRepository.ADMIN)
+            .rebaseStack(Revision.main(), true));
+    assertThatThrownBy(() -> checkOutMain(false, false, SystemCalls.getNative()))
+        .hasMessageContaining("unfinished rebase");
+  }
+}
