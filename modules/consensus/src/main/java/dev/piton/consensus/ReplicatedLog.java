@@ -4,7 +4,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -131,6 +133,17 @@ public interface ReplicatedLog extends AutoCloseable {
    * preferred. It is {@link LeaderPreference#UNFIT} at the start.
    */
   default void setLeaderPreference(LeaderPreference preference) {}
+
+  /**
+   * Names the peers to which this node cannot connect outside the log's own transport. A leader
+   * that a quorum names hands over. {@code source} must not block.
+   */
+  default void setUnreachablePeerSource(Supplier<Set<String>> source) {}
+
+  /** Returns whether this follower hears the leader, but its own calls to it have long failed. */
+  default boolean isLeaderUnreachable() {
+    return false;
+  }
 
   /**
    * Replaces the configured stores. New connections and the recovery gate use them; the voters do

@@ -20,6 +20,11 @@ final class Link implements AutoCloseable {
   volatile boolean newestConnectionStalled;
   volatile boolean responsesStalled;
   volatile long delayMillis;
+
+  /** Of each connection and direction; 0 for no limit. */
+  volatile long bytesPerSecond;
+
+  volatile boolean isRefusing;
   volatile long stallAfterBytes = Long.MAX_VALUE;
 
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
@@ -45,7 +50,7 @@ final class Link implements AutoCloseable {
       try {
         source = listener.accept();
         int port = targetPort.getAsInt();
-        if (port == 0) {
+        if (port == 0 || isRefusing) {
           closeSocket(source);
           continue;
         }
@@ -71,6 +76,10 @@ final class Link implements AutoCloseable {
       target.setTcpNoDelay(true);
       for (Chunk chunk = chunks.take(); chunk.bytes().length > 0; chunk = chunks.take()) {
         Thread.sleep(Duration.ofNanos(chunk.dueNanos() - System.nanoTime()));
+        long rate = bytesPerSecond;
+        if (rate > 0) {
+          Thread.sleep(Duration.ofSeconds(chunk.bytes().length).dividedBy(rate));
+        }
         while (isStalled(source) && !source.isClosed()) {
           Thread.sleep(5);
         }

@@ -78,6 +78,7 @@ final class StoreBackend implements Backend {
     tokenExchange =
         new TokenExchange(config, store::getPolicy, this::getTimeBounds, null, store.getServices());
     status = new StoreStatusReader(config, store, history, hasTokenKey);
+    store.getLog().setUnreachablePeerSource(peers::getUnreachableNames);
     handover = new LeadershipHandover(store.getLog(), peers, status::readNodeStatus);
   }
 
@@ -166,7 +167,7 @@ final class StoreBackend implements Backend {
 
   @Override
   public void runPeriodicTasks() {
-    peers.probeFailedPeers();
+    peers.probePeers();
     history.recordStartedEpoch();
   }
 

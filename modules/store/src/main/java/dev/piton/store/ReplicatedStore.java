@@ -423,6 +423,7 @@ final class ReplicatedStore implements Store {
         logClient.isLeader()
             || (status.role() == LogStatus.Role.FOLLOWER
                 && status.leaderId() != null
+                && !log.isLeaderUnreachable()
                 && status.lagMillis() < MAX_READY_LAG.toMillis());
     long sequence = logClient.getTip().sequence();
     return new StoreStatus(

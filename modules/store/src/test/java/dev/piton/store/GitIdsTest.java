@@ -93,7 +93,7 @@ class GitIdsTest extends ClusterTestBase {
     ChangesetId landed = landOnTip(store, writeText("a", "1"));
     assertThatThrownBy(() -> readId(0, landed)).hasMessageContaining("needs cluster_version=7");
 
-    cluster.setLastVoterRelease(7);
+    cluster.setLastVoterRelease(8);
 
     waitUntil(() -> cluster.getStore(1).getStatus().gitSequence() == 1);
     assertThat(readId(1, landed)).isEqualTo(readId(0, landed));
@@ -174,7 +174,7 @@ class GitIdsTest extends ClusterTestBase {
         IntStream.range(0, 100)
             .mapToObj(index -> landOnTip(store, writeText("d/a", "v" + index)))
             .toList();
-    cluster.setLastVoterRelease(7);
+    cluster.setLastVoterRelease(8);
 
     readId(0, lands.get(50));
     TreeId root = store.readChangeset(lands.get(50)).root();

@@ -26,7 +26,7 @@ class HistoryIdTest extends ClusterTestBase {
     cluster.getLeader().commitEmptyEntry();
 
     assertThat(cluster.getLeader().getHistoryId().restoreTimeMillis()).isPositive();
-    assertThat(cluster.getLeader().getStatus().clusterVersion()).isEqualTo(7);
+    assertThat(cluster.getLeader().getStatus().clusterVersion()).isEqualTo(8);
   }
 
   @Test
@@ -42,6 +42,6 @@ class HistoryIdTest extends ClusterTestBase {
         .isEqualTo(id)
         .isNotIn(HistoryId.NONE, HistoryId.LEGACY);
     store.saveCheckpoint(directory.resolve("checkpoint"));
-    assertThat(CheckpointVersion.readVersion(directory.resolve("checkpoint"))).hasValue(5);
+    assertThat(CheckpointVersion.readVersion(directory.resolve("checkpoint"))).hasValue(6);
   }
 }

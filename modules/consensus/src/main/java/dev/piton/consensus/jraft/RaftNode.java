@@ -220,11 +220,15 @@ final class RaftNode implements GatedReplica {
 
   @Override
   public void forfeitVote(long term) throws IOException {
-
-    node.handleRequestVoteRequest(ForgedRequests.createVoteForfeit(node.getNodeId(), term));
+    adoptTerm(term);
     if (storage.term.getTerm() < term || storage.term.getVotedFor().isEmpty()) {
       throw new IOException("nodeId=" + nodeId + " could not persist its vote in term=" + term);
     }
+  }
+
+  @Override
+  public void adoptTerm(long term) {
+    node.handleRequestVoteRequest(ForgedRequests.createVoteForfeit(node.getNodeId(), term));
   }
 
   @Override

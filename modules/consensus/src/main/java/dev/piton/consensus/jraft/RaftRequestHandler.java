@@ -82,6 +82,22 @@ final class RaftRequestHandler implements RequestHandler {
 
   @Override
   public CompletableFuture<byte[]> handleRequest(MessageType type, byte[] body) throws IOException {
+    if (type != MessageType.APPEND_ENTRIES && type != MessageType.INSTALL_SNAPSHOT) {
+      return dispatchRequest(type, body);
+    }
+    Runnable responseRecorder = network.pendingAppends.recordRequest();
+    try {
+      CompletableFuture<byte[]> response = dispatchRequest(type, body);
+      var _ = response.whenComplete((_, _) -> responseRecorder.run());
+      return response;
+    } catch (IOException | RuntimeException e) {
+      responseRecorder.run();
+      throw e;
+    }
+  }
+
+  private CompletableFuture<byte[]> dispatchRequest(MessageType type, byte[] body)
+      throws IOException {
     if (type != MessageType.READ_RECORD) {
       checkAvailable(!lifecycle.isStopped(), "has stopped");
       checkAvailable(type == MessageType.PROBE || gate.acceptsMessages(), "is probing its peers");

@@ -34,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -172,7 +173,7 @@ public final class Replica implements ReplicatedLog {
     client.suspendLeadershipWhile(raftNode.readStalls::hasStalledRead);
     proposals = new Proposals(lifecycle);
     offers = new SnapshotOffers(storage.snapshots, () -> isSnapshotRequested = true);
-    network = new VoterNetwork(raftNode, storage, client);
+    network = new VoterNetwork(raftNode, storage, client, this::getReceivedBytes);
     reads = new PendingReadIndexes(lifecycle, raftNode, network);
     gate = new RecoveryGate(options, raftNode, client, raftNode.divergence);
     administration = new Administration(raftNode, addressBook, lifecycle, gate::probePeer);
@@ -228,6 +229,10 @@ public final class Replica implements ReplicatedLog {
       stopNode();
       machine.onFatalError(cause);
     });
+  }
+
+  private long getReceivedBytes() {
+    return server.getReceivedBytes();
   }
 
   private void runGate() {
@@ -471,6 +476,16 @@ public final class Replica implements ReplicatedLog {
   @Override
   public void setLeaderPreference(LeaderPreference preference) {
     network.setPreference(preference);
+  }
+
+  @Override
+  public void setUnreachablePeerSource(Supplier<Set<String>> source) {
+    network.setUnreachablePeerSource(source);
+  }
+
+  @Override
+  public boolean isLeaderUnreachable() {
+    return network.isLeaderUnreachable();
   }
 
   @Override

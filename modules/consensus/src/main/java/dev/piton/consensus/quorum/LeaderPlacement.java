@@ -42,7 +42,11 @@ public final class LeaderPlacement {
      * successor has every entry.
      */
     SILENT_NETWORK,
-    PREFERENCE
+    PREFERENCE,
+    /** The calls of a quorum to the leader fail. */
+    UNREACHABLE,
+    /** The leader's entries do not reach a quorum, so the successor takes over without them. */
+    SLOW_UPLINK
   }
 
   /** A handover that should start now. */
@@ -85,9 +89,12 @@ public final class LeaderPlacement {
             .filter(peer -> !peer.isSilent() || !leader.hearsQuorum())
             .sorted(Comparator.comparingLong(LeaderPlacement::getQuorumNanos))
             .toList();
+    // The preferred stores may share the link of the one that has reported it as slow.
+    boolean hasSlowUplink = peers.stream().anyMatch(peer -> peer.report().links().hasSlowUplink());
     Optional<Handover> handover =
         selectFasterPeer(leader, candidates, nowNanos)
-            .or(() -> selectPreferredPeer(leader, candidates, nowNanos));
+            .or(() ->
+                selectPreferredPeer(leader, hasSlowUplink ? List.of() : candidates, nowNanos));
     handover.ifPresent(_ -> reset(nowNanos));
     return handover;
   }

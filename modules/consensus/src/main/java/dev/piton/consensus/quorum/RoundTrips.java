@@ -8,6 +8,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -78,6 +79,15 @@ public final class RoundTrips {
     return membership.isQuorum(heardIds);
   }
 
+  /** Returns the peers whose calls have failed or been unanswered for {@code duration}. */
+  public List<String> listUnreachableIds(Duration duration) {
+    long nowNanos = System.nanoTime();
+    return links.entrySet().stream()
+        .filter(entry -> entry.getValue().getFailureNanos(nowNanos) >= duration.toNanos())
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
   /** Returns the nearest first. */
   public List<Peer> listPeers() {
     long nowNanos = System.nanoTime();
@@ -99,7 +109,15 @@ public final class RoundTrips {
     private long lastResponseNanos;
     private @Nullable VoterReport lastReport;
 
+    /** The start of the first request since the last report. */
+    private OptionalLong unansweredSinceNanos = OptionalLong.empty();
+
+    synchronized long getFailureNanos(long nowNanos) {
+      return nowNanos - unansweredSinceNanos.orElse(nowNanos);
+    }
+
     synchronized void recordRequest(long startNanos) {
+      unansweredSinceNanos = OptionalLong.of(unansweredSinceNanos.orElse(startNanos));
       pendingStartNanos.addLast(startNanos);
     }
 
@@ -107,6 +125,9 @@ public final class RoundTrips {
       pendingStartNanos.remove(startNanos);
       lastResponseNanos = System.nanoTime();
       lastReport = report;
+      if (report != null) {
+        unansweredSinceNanos = OptionalLong.empty();
+      }
       previousSampleNanos = lastSampleNanos;
       lastSampleNanos = report == null ? UNREACHABLE_NANOS : lastResponseNanos - startNanos;
     }

@@ -19,7 +19,8 @@ public record VoterReport(
     long term,
     LeaderPreference preference,
     long quorumRoundTripNanos,
-    @Nullable CommitPoint commitPoint) {
+    @Nullable CommitPoint commitPoint,
+    LinkReport links) {
   /** A later release may add fields at the end. */
   public byte[] encode(Incarnations incarnations) {
     return RecordCodec.encode(output -> {
@@ -35,6 +36,7 @@ public record VoterReport(
         RecordCodec.writeList(output, commitPoint.membership().voterIds(), output::writeUTF);
         RecordCodec.writeList(output, commitPoint.membership().oldVoterIds(), output::writeUTF);
       }
+      links.writeTo(output);
     });
   }
 
@@ -57,6 +59,7 @@ public record VoterReport(
                 new RaftConfiguration(
                     RecordCodec.readList(input, input::readUTF),
                     RecordCodec.readList(input, input::readUTF)))
-            : null);
+            : null,
+        input.available() > 0 ? LinkReport.readFrom(input) : LinkReport.UNKNOWN);
   }
 }

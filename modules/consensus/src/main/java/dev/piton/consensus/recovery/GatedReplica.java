@@ -9,6 +9,9 @@ public interface GatedReplica {
   /** Durably raises the term to at least {@code term}, and spends that term's vote. */
   void forfeitVote(long term) throws IOException;
 
+  /** Raises the term to at least {@code term}, as any message of that term does. */
+  void adoptTerm(long term);
+
   /** Lets the node start elections, which it cannot do at first. */
   void allowCandidacy();
 }

@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -71,6 +72,7 @@ public final class RecoveryGate {
   private final Set<String> knownPeerIds = new TreeSet<>();
   private final Set<String> peerIdsInProbe = ConcurrentHashMap.newKeySet();
   private final Set<String> fencedCandidateIds = ConcurrentHashMap.newKeySet();
+  private final AtomicLong recoveringPeerTerm = new AtomicLong();
   private final CountDownLatch stopSignal = new CountDownLatch(1);
 
   private boolean loggedIncompleteVoters;
@@ -358,7 +360,14 @@ public final class RecoveryGate {
   }
 
   private void probeVoters(boolean includeUnfenced) {
-    Set<String> peerIds = replica.readState(open).membership().getAllVoterIds();
+    PeerState localState = replica.readState(open);
+    // A probing voter answers no Raft message, and awaits a leader of at least its own term.
+    long peerTerm = recoveringPeerTerm.getAndSet(0);
+    if (localState.leader() && peerTerm > localState.term()) {
+      LOG.info("nodeId={} steps down for a recovering voter's term={}", options.nodeId(), peerTerm);
+      replica.adoptTerm(peerTerm);
+    }
+    Set<String> peerIds = localState.membership().getAllVoterIds();
     if (peerIds.isEmpty()) {
       peerIds.addAll(initialVoterIds);
     }
@@ -372,7 +381,12 @@ public final class RecoveryGate {
         long generation = fence.getGeneration();
         var _ =
             probePeer(peerId)
-                .thenAccept(state -> fence.recordTerm(peerId, state.term(), generation))
+                .thenAccept(state -> {
+                  fence.recordTerm(peerId, state.term(), generation);
+                  if (!state.recovered() && localState.membership().voterIds().contains(peerId)) {
+                    recoveringPeerTerm.accumulateAndGet(state.term(), Math::max);
+                  }
+                })
                 .whenComplete((_, _) -> peerIdsInProbe.remove(peerId));
       }
     }

@@ -11,9 +11,10 @@ import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -34,8 +35,12 @@ final class ClientConnection {
   private volatile int peerMaxCode = MessageType.BASE_MAX_CODE;
   private final FrameChannel channel = new FrameChannel(new Socket());
   private final long createdNanos = System.nanoTime();
-  private final Map<Long, Call> pendingCalls = new HashMap<>();
+  private final SequencedMap<Long, Call> pendingCalls = new LinkedHashMap<>();
   private volatile long lastReceivedNanos = createdNanos + HANDSHAKE_GRACE_NANOS;
+
+  /** When a request or a response last advanced, or the oldest call ended. */
+  private volatile long lastProgressNanos = createdNanos;
+
   private long lastCallId;
   private @Nullable IOException failure;
 
@@ -58,7 +63,7 @@ final class ClientConnection {
       channel.socket.setSoTimeout(0);
       while (true) {
         lastReceivedNanos = System.nanoTime();
-        completeCall(channel.readFrame(input));
+        completeCall(channel.readFrame(input, this::recordRead));
       }
     } catch (IOException | RuntimeException e) {
       close(new IOException("connection to " + peer + " failed: " + e, e));
@@ -86,9 +91,19 @@ final class ClientConnection {
     pendingCalls.put(callId, new Call(response, System.nanoTime(), timeout, type));
   }
 
+  private void recordRead(int byteCount, boolean isFrameComplete) {
+    if (!isFrameComplete) {
+      lastProgressNanos = lastReceivedNanos = System.nanoTime();
+    }
+  }
+
   private void completeCall(Frame frame) {
     Call call;
     synchronized (this) {
+      // The responses to later calls must not extend a call that gets none.
+      if (!pendingCalls.isEmpty() && frame.callId() <= pendingCalls.firstEntry().getKey()) {
+        lastProgressNanos = System.nanoTime();
+      }
       call = pendingCalls.remove(frame.callId());
     }
     if (call == null) {
@@ -118,7 +133,7 @@ final class ClientConnection {
       for (var iterator = pendingCalls.entrySet().iterator(); iterator.hasNext(); ) {
         Map.Entry<Long, Call> entry = iterator.next();
         Call call = entry.getValue();
-        if (now - call.startNanos() > call.timeout().toNanos()) {
+        if (now - getTimeoutStartNanos(call) > call.timeout().toNanos()) {
           channel.cancel(entry.getKey());
           expired.add(call);
           iterator.remove();
@@ -127,11 +142,19 @@ final class ClientConnection {
     }
     for (Call call : expired) {
       var timeout = new SocketTimeoutException(peer + " exceeded timeout=" + call.timeout());
-      if (lastReceivedNanos - call.startNanos() < 0) {
+      if (lastReceivedNanos - call.startNanos() < 0
+          || now - lastReceivedNanos > call.timeout().toNanos()) {
         close(timeout);
       }
       call.response().completeExceptionally(timeout);
     }
+  }
+
+  private long getTimeoutStartNanos(Call call) {
+    long progressNanos = lastProgressNanos;
+    return call.type().isBulk() && progressNanos - call.startNanos() > 0
+        ? progressNanos
+        : call.startNanos();
   }
 
   synchronized boolean reachesOtherProcess(long processId) {

@@ -5,6 +5,7 @@ import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.net.Socket;
 import java.security.cert.X509Certificate;
@@ -26,6 +27,14 @@ final class FrameChannel implements AutoCloseable {
   static final int MAX_QUEUED_FRAMES = 4096;
 
   record Frame(long callId, MessageType type, byte[] body) {}
+
+  /** Observes the arrival of a frame's body, on the reading thread. */
+  interface ReadListener {
+    void recordRead(int byteCount, boolean isFrameComplete);
+  }
+
+  /** Says that a request is still arriving. No call has its id, so every release accepts it. */
+  static final Frame PROGRESS = new Frame(0, MessageType.RESPONSE, new byte[0]);
 
   private static final Frame END_OF_STREAM = new Frame(0, MessageType.ERROR, new byte[0]);
 
@@ -71,6 +80,10 @@ final class FrameChannel implements AutoCloseable {
   }
 
   Frame readFrame(DataInputStream input) throws IOException {
+    return readFrame(input, (_, _) -> {});
+  }
+
+  Frame readFrame(DataInputStream input, ReadListener listener) throws IOException {
     int sizeBytes = input.readInt();
     if (sizeBytes < 0 || sizeBytes > MAX_BODY_BYTES) {
       throw new IOException("frame sizeBytes=" + sizeBytes + " exceeds " + MAX_BODY_BYTES);
@@ -78,7 +91,14 @@ final class FrameChannel implements AutoCloseable {
     long callId = input.readLong();
     MessageType type = MessageType.fromCode(input.readUnsignedByte());
     byte[] body = new byte[sizeBytes];
-    input.readFully(body);
+    for (int offset = 0; offset < sizeBytes; ) {
+      int byteCount = input.read(body, offset, sizeBytes - offset);
+      if (byteCount < 0) {
+        throw new EOFException("frame of sizeBytes=" + sizeBytes + " ends at offset=" + offset);
+      }
+      offset += byteCount;
+      listener.recordRead(byteCount, offset == sizeBytes);
+    }
     checkPeerExpiry();
     return new Frame(callId, type, body);
   }

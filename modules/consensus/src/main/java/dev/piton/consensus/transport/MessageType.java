@@ -42,6 +42,11 @@ public enum MessageType {
     this.trafficClass = trafficClass;
   }
 
+  /** The timeout of a bulk call runs from the last progress of its connection. */
+  boolean isBulk() {
+    return trafficClass != TrafficClass.CONTROL;
+  }
+
   static MessageType fromCode(int code) throws IOException {
     for (MessageType type : values()) {
       if (type.code == code) {

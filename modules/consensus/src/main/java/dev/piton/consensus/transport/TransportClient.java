@@ -154,6 +154,20 @@ public final class TransportClient implements AutoCloseable {
     }
   }
 
+  /** Fails the appends in flight, and drops those that are queued. */
+  public void cancelAppends() {
+    List<ClientConnection> logConnections;
+    synchronized (this) {
+      logConnections =
+          connections.entrySet().stream()
+              .filter(entry -> entry.getKey().trafficClass() == MessageType.TrafficClass.LOG)
+              .map(Map.Entry::getValue)
+              .toList();
+    }
+    var cause = new IOException("nodeId=" + nodeId + " has cancelled its appends");
+    logConnections.forEach(connection -> connection.close(cause));
+  }
+
   private synchronized List<ClientConnection> listConnections() {
     return List.copyOf(connections.values());
   }

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
@@ -22,6 +23,7 @@ public final class TransportServer implements AutoCloseable {
   private static final int MAX_CONNECTIONS = 256;
   private static final int IDLE_TIMEOUT_MILLIS = 120_000;
   private static final Duration ACCEPT_RETRY_DELAY = Duration.ofMillis(100);
+  private static final long PROGRESS_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
 
   private final String nodeId;
   private final MutualTls tls;
@@ -31,6 +33,7 @@ public final class TransportServer implements AutoCloseable {
   private final Set<String> loggedRejections = ConcurrentHashMap.newKeySet();
   private final Set<FrameChannel> channels = ConcurrentHashMap.newKeySet();
   private final Set<FrameChannel> channelsInHandshake = ConcurrentHashMap.newKeySet();
+  private final LongAdder receivedBytes = new LongAdder();
 
   /** Binds {@code bindAddress}. Connections wait in the backlog until {@link #start}. */
   public TransportServer(
@@ -61,6 +64,11 @@ public final class TransportServer implements AutoCloseable {
   /** Returns whether a peer has connected, and has not yet named itself. */
   public boolean hasPendingHandshake() {
     return !channelsInHandshake.isEmpty();
+  }
+
+  /** Returns the bytes of requests that this process has read, including incomplete ones. */
+  public long getReceivedBytes() {
+    return receivedBytes.sum();
   }
 
   private void acceptConnections(RequestHandler handler) {
@@ -101,8 +109,9 @@ public final class TransportServer implements AutoCloseable {
                   MessageType.MAX_CODE)
               .encode());
       channel.socket.setSoTimeout(IDLE_TIMEOUT_MILLIS);
+      var progress = new ProgressReporter(channel);
       while (true) {
-        dispatchRequest(channel, channel.readFrame(input), handler, handshake);
+        dispatchRequest(channel, channel.readFrame(input, progress), handler, handshake);
       }
     } catch (IOException | RuntimeException e) {
       LOG.debug("Raft connection from {} ended", channel.socket.getRemoteSocketAddress(), e);
@@ -165,5 +174,24 @@ public final class TransportServer implements AutoCloseable {
   public void close() throws IOException {
     listener.close();
     channels.forEach(FrameChannel::close);
+  }
+
+  /** Socket buffers hold megabytes, so only the receiver knows that a large request advances. */
+  private final class ProgressReporter implements FrameChannel.ReadListener {
+    private final FrameChannel channel;
+    private long lastReportNanos = System.nanoTime();
+
+    ProgressReporter(FrameChannel channel) {
+      this.channel = channel;
+    }
+
+    @Override
+    public void recordRead(int byteCount, boolean isFrameComplete) {
+      receivedBytes.add(byteCount);
+      if (!isFrameComplete && System.nanoTime() - lastReportNanos > PROGRESS_INTERVAL_NANOS) {
+        lastReportNanos = System.nanoTime();
+        channel.send(FrameChannel.PROGRESS);
+      }
+    }
   }
 }

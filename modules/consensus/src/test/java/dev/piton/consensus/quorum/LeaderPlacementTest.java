@@ -102,7 +102,7 @@ class LeaderPlacementTest {
   }
 
   private static Peer createPeer(String nodeId, LeaderPreference preference, long quorumMillis) {
-    var report = new VoterReport(1, 1, preference, quorumMillis * MILLIS, null);
+    var report = new VoterReport(1, 1, preference, quorumMillis * MILLIS, null, LinkReport.UNKNOWN);
     return new Peer(nodeId, 0, report, false);
   }
 

@@ -26,7 +26,7 @@ class OverlappedReadsTest {
           tasks::add,
           () -> Optional.of("leader"),
           () -> Set.copyOf(VOTER_IDS),
-          () -> new VoterReport(1, 1, LeaderPreference.NORMAL, 0, null));
+          () -> new VoterReport(1, 1, LeaderPreference.NORMAL, 0, null, LinkReport.UNKNOWN));
 
   @Test
   void readOnAStalledConnectionCompletesWithTheNextRound() {
@@ -74,7 +74,8 @@ class OverlappedReadsTest {
   }
 
   private static VoterReport createLeaderReport(long index) {
-    return new VoterReport(1, 1, LeaderPreference.NORMAL, 0, createPoint(index));
+    return new VoterReport(
+        1, 1, LeaderPreference.NORMAL, 0, createPoint(index), LinkReport.UNKNOWN);
   }
 
   private final class PendingReports implements OverlappedReads.ReportSource {

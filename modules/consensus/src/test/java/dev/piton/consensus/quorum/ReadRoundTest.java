@@ -60,7 +60,9 @@ class ReadRoundTest {
 
   private CommitPoint addReport(String nodeId, long term, CommitPoint point, Incarnations table)
       throws IOException {
-    byte[] bytes = new VoterReport(2, term, LeaderPreference.NORMAL, 0, point).encode(table);
+    byte[] bytes =
+        new VoterReport(2, term, LeaderPreference.NORMAL, 0, point, LinkReport.UNKNOWN)
+            .encode(table);
     return round.addReport(nodeId, VoterReport.decode(bytes, readerTable));
   }
 

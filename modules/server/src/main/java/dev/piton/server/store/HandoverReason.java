@@ -76,9 +76,13 @@ enum HandoverReason {
         .toList();
   }
 
-  /** Returns whether {@code store} could lead without a reason to hand over again. */
-  static boolean isFitToLead(NodeStatus store) {
-    return store.ready()
+  /**
+   * Returns whether {@code store} could lead without a reason to hand over again.
+   *
+   * @param isLeaderUnreachable excuses unreadiness, which this store's leadership would end
+   */
+  static boolean isFitToLead(NodeStatus store, boolean isLeaderUnreachable) {
+    return (store.ready() || isLeaderUnreachable)
         && findReason(store).isEmpty()
         && getLogStatus(store).peakLagMillis() < MAX_HEALTHY_PEAK_LAG.toMillis();
   }

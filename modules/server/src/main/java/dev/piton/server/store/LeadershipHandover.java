@@ -84,7 +84,7 @@ public final class LeadershipHandover implements AutoCloseable {
   }
 
   private LeaderPreference getPreference(NodeStatus status) {
-    if (isStopping || !HandoverReason.isFitToLead(status)) {
+    if (isStopping || !HandoverReason.isFitToLead(status, log.isLeaderUnreachable())) {
       return LeaderPreference.UNFIT;
     }
     return peers.isInLeaderRegion() ? LeaderPreference.PREFERRED : LeaderPreference.NORMAL;

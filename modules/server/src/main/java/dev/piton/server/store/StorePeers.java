@@ -34,7 +34,9 @@ public final class StorePeers implements LeadershipHandover.Peers, AutoCloseable
 
   private final HttpTransport transport;
   private final Map<String, PitonClient> clients = new ConcurrentHashMap<>();
+  private final UnreachablePeers unreachablePeers = new UnreachablePeers();
   private volatile NodeConfig config;
+  private volatile boolean isClosed;
 
   public StorePeers(NodeConfig config, HttpTransport transport) {
     this.transport = transport;
@@ -60,11 +62,26 @@ public final class StorePeers implements LeadershipHandover.Peers, AutoCloseable
     config = newConfig;
   }
 
-  /** Probes the peers that have failed, whose responses report revoked token keys. */
-  public void probeFailedPeers() {
-    clients.values().stream()
-        .filter(PitonClient::hasEveryProbeFailed)
-        .forEach(PitonClient::probeNodes);
+  /** Probes every peer. The responses also report revoked token keys. */
+  public void probePeers() {
+    for (NodeConfig.StorePeer peer : config.getRaft().stores()) {
+      PitonClient client = clients.get(peer.name());
+      if (client != null) {
+        client.probeNodes();
+        unreachablePeers.startCheck(
+            peer.name(),
+            peer.url(),
+            () ->
+                !isClosed
+                    && config.getRaft().stores().contains(peer)
+                    && client.hasEveryProbeFailed());
+      }
+    }
+  }
+
+  /** Returns the peers to which a write cannot be forwarded. Does not block. */
+  public Set<String> getUnreachableNames() {
+    return unreachablePeers.getNames();
   }
 
   @Override
@@ -128,6 +145,7 @@ public final class StorePeers implements LeadershipHandover.Peers, AutoCloseable
 
   @Override
   public void close() {
+    isClosed = true;
     clients.values().forEach(PitonClient::close);
   }
 }

@@ -65,7 +65,9 @@ class LeadershipHandoverTest {
             getClass().getClassLoader(),
             new Class<?>[] {ReplicatedLog.class},
             (_, method, arguments) -> {
-              if (method.getName().equals("transferLeadership")) {
+              if (method.getName().equals("isLeaderUnreachable")) {
+                return false;
+              } else if (method.getName().equals("transferLeadership")) {
                 successors.add(arguments[0]);
               } else {
                 checks.countDown();
