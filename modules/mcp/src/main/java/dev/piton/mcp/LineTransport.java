@@ -15,10 +15,18 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import reactor.core.publisher.Flux;
 import reactor.core.publisher.Mono;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * The protocol's stdio transport. The SDK's own ends silently at a malformed line, drops the
@@ -30,10 +38,13 @@ final class LineTransport implements McpServerTransportProvider {
   private static final String PARSE_ERROR =
       "{\"jsonrpc\":\"2.0\",\"id\":null,\"error\":{\"code\":-32700,\"message\":\"the line is no JSON-RPC message of at most 32 MiB\"}}";
 
+  private record Batch(Queue<String> responses) {}
+
   private final McpJsonMapper mapper;
   private final Output output;
   private final Semaphore permits = new Semaphore(MAX_RUNNING_COUNT);
   private @Nullable McpServerSession session;
+  private boolean isInitialized;
 
   LineTransport(McpJsonMapper mapper, Output output) {
     this.mapper = mapper;
@@ -47,9 +58,13 @@ final class LineTransport implements McpServerTransportProvider {
             new McpServerTransport() {
               @Override
               public Mono<Void> sendMessage(McpSchema.JSONRPCMessage message) {
-                return Mono.fromCallable(() -> mapper.writeValueAsString(message))
-                    .doOnNext(LineTransport.this::writeLine)
-                    .then();
+                return Mono.deferContextual(context ->
+                    Mono.fromCallable(() -> mapper.writeValueAsString(message))
+                        .doOnNext(
+                            context.hasKey(Batch.class)
+                                ? context.get(Batch.class).responses()::add
+                                : LineTransport.this::writeLine)
+                        .then());
               }
 
               @Override
@@ -94,23 +109,81 @@ final class LineTransport implements McpServerTransportProvider {
     if (line.isBlank()) {
       return;
     }
-    McpSchema.JSONRPCMessage message;
+    String json = line.startsWith("\ufeff") ? line.substring(1) : line;
+    boolean isBatch = isInitialized && json.stripLeading().startsWith("[");
+    List<McpSchema.JSONRPCMessage> messages = new ArrayList<>();
     try {
-      message =
-          McpSchema.deserializeJsonRpcMessage(
-              mapper, line.startsWith("\ufeff") ? line.substring(1) : line);
+      for (String text :
+          isBatch
+              ? JsonMapper.shared().readTree(json).valueStream().map(JsonNode::toString).toList()
+              : List.of(json)) {
+        messages.add(McpSchema.deserializeJsonRpcMessage(mapper, text));
+      }
     } catch (IOException | RuntimeException _) {
+      messages.clear();
+    }
+    if (messages.isEmpty()) {
       writeLine(PARSE_ERROR);
+    } else if (isBatch) {
+      dispatchBatch(messages);
+    } else {
+      handleMessage(messages.getFirst());
+    }
+  }
+
+  private void handleMessage(McpSchema.JSONRPCMessage message) throws InterruptedException {
+    // The SDK holds every request until the client's notification, which some never send.
+    if (message instanceof McpSchema.JSONRPCRequest request && !isInitialized) {
+      handleEarlyRequest(request);
+    } else if (!(message instanceof McpSchema.JSONRPCNotification notification
+        && notification.method().equals(McpSchema.METHOD_NOTIFICATION_INITIALIZED))) {
+      dispatchMessage(message);
+    }
+  }
+
+  private void handleEarlyRequest(McpSchema.JSONRPCRequest request) throws InterruptedException {
+    if (request.method().equals(McpSchema.METHOD_INITIALIZE)) {
+      requireNonNull(session).handle(request).onErrorComplete().block();
+      dispatchMessage(new McpSchema.JSONRPCNotification(McpSchema.METHOD_NOTIFICATION_INITIALIZED));
+      isInitialized = true;
       return;
     }
-    // A request may wait for the notification that completes the handshake, which therefore needs
-    // no permit.
+    ObjectNode response = JsonMapper.shared().createObjectNode().put("jsonrpc", "2.0");
+    response.putPOJO("id", request.id());
+    if (request.method().equals(McpSchema.METHOD_PING)) {
+      response.putObject("result");
+    } else {
+      response
+          .putObject("error")
+          .put("code", McpSchema.ErrorCodes.INVALID_REQUEST)
+          .put("message", "the first request must be initialize");
+    }
+    writeLine(response.toString());
+  }
+
+  private void dispatchMessage(McpSchema.JSONRPCMessage message) throws InterruptedException {
     int permitCount = message instanceof McpSchema.JSONRPCRequest ? 1 : 0;
     permits.acquire(permitCount);
     requireNonNull(session)
         .handle(message)
         .onErrorComplete()
         .doFinally(_ -> permits.release(permitCount))
+        .subscribe();
+  }
+
+  /** Revision 2025-03-26 requires batches. Their responses form one array. */
+  private void dispatchBatch(List<McpSchema.JSONRPCMessage> messages) throws InterruptedException {
+    var batch = new Batch(new ConcurrentLinkedQueue<>());
+    permits.acquire();
+    Flux.fromIterable(messages)
+        .concatMap(message -> requireNonNull(session).handle(message).onErrorComplete())
+        .contextWrite(context -> context.put(Batch.class, batch))
+        .doFinally(_ -> {
+          if (!batch.responses().isEmpty()) {
+            writeLine("[" + String.join(",", batch.responses()) + "]");
+          }
+          permits.release();
+        })
         .subscribe();
   }
 

@@ -14,6 +14,7 @@ import dev.piton.client.protocol.Json;
 import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
 import dev.piton.model.ChangesetId;
+import dev.piton.model.FileMode;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeValue;
@@ -30,9 +31,10 @@ record ReadTools(PitonClient client) {
   private static final int DEFAULT_LOG_LIMIT = 20;
   private static final int MAX_MESSAGE_LENGTH = 1000;
 
-  /** {@code changeset} is null for a blob that was read by its id. */
+  /** {@code changeset} and {@code mode} are null for a blob that was read by its id. */
   private record FileText(
       @Nullable ChangesetId changeset,
+      @Nullable FileMode mode,
       BlobId blob,
       long size,
       @JsonUnwrapped TextExcerpt.Result excerpt) {}
@@ -46,27 +48,29 @@ record ReadTools(PitonClient client) {
   Object readFile(Arguments arguments) {
     String blobId = arguments.findText("blob");
     ChangesetId changeset = blobId == null ? arguments.getRevision("rev").resolveId(client) : null;
+    TreeValue.File file =
+        changeset == null ? null : findFile(client, changeset, arguments.getPath());
     BlobRef blob =
-        changeset == null
-            ? client.findBlob(BlobId.parse(arguments.getText("blob")))
-            : findFile(client, changeset, arguments.getPath());
+        file == null ? client.findBlob(BlobId.parse(arguments.getText("blob"))) : file.blob();
     if (BlobRanges.isBinary(client, blob)) {
       throw PitonException.invalidRequest(
           "the file is binary, with size_bytes=" + blob.sizeBytes());
     }
     return new FileText(
         changeset,
+        file == null ? null : file.mode(),
         blob.id(),
         blob.sizeBytes(),
         readExcerpt(
             arguments, output -> Blobs.copyRange(client, blob, 0, blob.sizeBytes(), output)));
   }
 
-  static BlobRef findFile(Repository repository, ChangesetId changeset, RepositoryPath path) {
+  static TreeValue.File findFile(
+      Repository repository, ChangesetId changeset, RepositoryPath path) {
     if (PrefetchedTrees.fetchPaths(repository, changeset, List.of(path))
             .requireValue(changeset, path)
         instanceof TreeValue.File file) {
-      return file.blob();
+      return file;
     }
     throw PitonException.invalidRequest(
         "path="

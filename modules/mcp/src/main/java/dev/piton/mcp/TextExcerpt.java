@@ -6,6 +6,8 @@ import dev.piton.model.PitonException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a bounded range of the lines that are written to it. Not thread-safe. */
@@ -27,9 +29,11 @@ final class TextExcerpt extends OutputStream {
 
   /**
    * @param truncated whether {@code text} is only the beginning of one very long line
+   * @param lossy whether {@code text} has U+FFFD in place of bytes that are not UTF-8
    * @param nextLine null at the end of the text
    */
-  record Result(int startLine, String text, boolean truncated, @Nullable Integer nextLine) {}
+  record Result(
+      int startLine, String text, boolean truncated, boolean lossy, @Nullable Integer nextLine) {}
 
   private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
   private final int startLine;
@@ -46,18 +50,23 @@ final class TextExcerpt extends OutputStream {
     TextExcerpt excerpt = new TextExcerpt(startLine, lineCount);
     try {
       source.copyTo(excerpt);
-      return new Result(startLine, excerpt.bytes.toString(UTF_8), false, null);
+      return excerpt.createResult(excerpt.bytes.size(), false, null);
     } catch (FullException _) {
       return excerpt.line == startLine
-          ? new Result(startLine, excerpt.bytes.toString(UTF_8), true, startLine + 1)
-          : new Result(
-              startLine,
-              new String(excerpt.bytes.toByteArray(), 0, excerpt.wholeLineBytes, UTF_8),
-              false,
-              excerpt.line);
+          ? excerpt.createResult(excerpt.bytes.size(), true, startLine + 1)
+          : excerpt.createResult(excerpt.wholeLineBytes, false, excerpt.line);
     } catch (IOException e) {
       throw PitonException.unavailable("the response ended early: " + e.getMessage(), e);
     }
+  }
+
+  /** A character that the truncation has split is left out. */
+  private Result createResult(int sizeBytes, boolean isTruncated, @Nullable Integer nextLine) {
+    ByteBuffer input = ByteBuffer.wrap(bytes.toByteArray(), 0, sizeBytes);
+    boolean isLossy =
+        UTF_8.newDecoder().decode(input, CharBuffer.allocate(sizeBytes), !isTruncated).isError();
+    String text = new String(input.array(), 0, isLossy ? sizeBytes : input.position(), UTF_8);
+    return new Result(startLine, text, isTruncated, isLossy, nextLine);
   }
 
   static String truncateText(String text, int maxLength) {

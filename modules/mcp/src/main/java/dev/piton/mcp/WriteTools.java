@@ -1,34 +1,26 @@
 package dev.piton.mcp;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import dev.piton.api.Blobs;
 import dev.piton.api.Change;
 import dev.piton.api.FileEdit;
 import dev.piton.api.LandReplays;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
+import dev.piton.api.Revision;
 import dev.piton.api.query.AuthorRights;
 import dev.piton.api.query.ConflictException;
 import dev.piton.api.query.Resolution;
 import dev.piton.client.PitonClient;
 import dev.piton.model.BlobId;
-import dev.piton.model.BlobRef;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Digest;
-import dev.piton.model.FileMode;
-import dev.piton.model.Limits;
-import dev.piton.model.PitonException;
-import dev.piton.model.RepositoryPath;
-import dev.piton.model.Utf8;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
+import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The tools that create, rebase and land drafts. Thread-safe. */
 record WriteTools(PitonClient client, String defaultAuthor) {
@@ -43,9 +35,14 @@ record WriteTools(PitonClient client, String defaultAuthor) {
    */
   Object proposeChange(Arguments arguments) {
     ChangesetId base = ChangesetId.parse(arguments.getText("base"));
+    List<Arguments> edits = arguments.getObjects("files");
+    FileEdits parser = new FileEdits(client, List.of(base), edits);
     List<FileEdit> files =
-        arguments.getObjects("files").stream()
-            .map(file -> parseEdit(file, () -> ReadTools.findFile(client, base, file.getPath())))
+        edits.stream()
+            .map(edit ->
+                parser.parseEdit(
+                    edit,
+                    () -> ReadTools.findFile(client, base, FileEdits.getSourcePath(edit)).blob()))
             .toList();
     Change change =
         new Change(
@@ -57,73 +54,8 @@ record WriteTools(PitonClient client, String defaultAuthor) {
     return new Draft(client.createDraft(client.getCaller(), change));
   }
 
-  private FileEdit parseEdit(Arguments file, Supplier<BlobRef> original) {
-    RepositoryPath path = file.getPath();
-    String content = file.findText("content");
-    List<Arguments> replacements = file.getObjects("replace");
-    if (Stream.of(content != null, file.getFlag("delete"), !replacements.isEmpty())
-            .filter(isSet -> isSet)
-            .count()
-        != 1) {
-      throw createEditError(path, "needs exactly one of content, replace and delete");
-    }
-    if (file.getFlag("delete")) {
-      return new FileEdit.Delete(path);
-    }
-    String source = file.findText("copy_from");
-    return new FileEdit.Write(
-        path,
-        new FileEdit.Inline(
-            content != null
-                ? encodeText(content)
-                : replaceTexts(path, original.get(), replacements)),
-        file.findText("executable") == null
-            ? null
-            : file.getFlag("executable") ? FileMode.EXECUTABLE : FileMode.FILE,
-        source == null ? null : RepositoryPath.parseSelector(source));
-  }
-
-  private static byte[] encodeText(String text) {
-    Utf8.countBytes("text", text); // Rejects an unpaired surrogate.
-    return text.getBytes(UTF_8);
-  }
-
-  /** Works on bytes, so that the rest of a file in any encoding stays as it is. */
-  private byte[] replaceTexts(RepositoryPath path, BlobRef blob, List<Arguments> replacements) {
-    Limits.checkLimit("edited file size_bytes", blob.sizeBytes(), Limits.MAX_BLAME_BYTES);
-    String bytes = new String(Blobs.readBytes(client, blob), ISO_8859_1);
-    for (Arguments replacement : replacements) {
-      String oldBytes = new String(encodeText(replacement.getText("old")), ISO_8859_1);
-      int index = bytes.indexOf(oldBytes);
-      if (index < 0 || bytes.indexOf(oldBytes, index + 1) >= 0) {
-        throw createEditError(
-            path,
-            (index >= 0 ? "has more than one " : "has no ")
-                + PitonException.quoteValue(replacement.getText("old"))
-                + (bytes.contains("\r\n") ? "; its lines end with CRLF" : ""));
-      }
-      bytes =
-          bytes.substring(0, index)
-              + new String(encodeText(replacement.getText("new")), ISO_8859_1)
-              + bytes.substring(index + oldBytes.length());
-    }
-    return bytes.getBytes(ISO_8859_1);
-  }
-
-  private static PitonException createEditError(RepositoryPath path, String reason) {
-    return PitonException.invalidRequest(
-        "path=" + PitonException.quoteValue(path.toString()) + " " + reason);
-  }
-
   Object rebaseDraft(Arguments arguments) {
-    List<Resolution> resolutions = new ArrayList<>();
-    for (Arguments file : arguments.getObjects("resolutions")) {
-      String draft = file.findText("draft");
-      resolutions.add(
-          new Resolution(
-              draft == null ? null : ChangesetId.parse(draft),
-              parseEdit(file, () -> client.findBlob(BlobId.parse(file.getText("merged"))))));
-    }
+    List<Resolution> resolutions = parseResolutions(arguments, arguments.getRevision("onto"));
     try {
       return new Draft(
           client.rebaseDraft(
@@ -148,6 +80,35 @@ record WriteTools(PitonClient client, String defaultAuthor) {
     }
   }
 
+  /** A resolved file takes an omitted mode from either side. */
+  private List<Resolution> parseResolutions(Arguments arguments, Revision onto) {
+    List<Arguments> edits = arguments.getObjects("resolutions");
+    if (edits.isEmpty()) {
+      return List.of();
+    }
+    List<ChangesetId> sides =
+        Stream.concat(
+                Stream.concat(edits.stream(), Stream.of(arguments))
+                    .map(WriteTools::findDraft)
+                    .filter(Objects::nonNull),
+                Stream.of(onto.resolveId(client)))
+            .distinct()
+            .toList();
+    FileEdits parser = new FileEdits(client, sides, edits);
+    return edits.stream()
+        .map(edit ->
+            new Resolution(
+                findDraft(edit),
+                parser.parseEdit(
+                    edit, () -> client.findBlob(BlobId.parse(edit.getText("merged"))))))
+        .toList();
+  }
+
+  private static @Nullable ChangesetId findDraft(Arguments arguments) {
+    String draft = arguments.findText("draft");
+    return draft == null ? null : ChangesetId.parse(draft);
+  }
+
   /** The idempotency key follows from the arguments, so a repeated call lands nothing twice. */
   Object landDraft(Arguments arguments) {
     ChangesetId draft = ChangesetId.parse(arguments.getText("draft"));
@@ -155,7 +116,9 @@ record WriteTools(PitonClient client, String defaultAuthor) {
     String key =
         "mcp-"
             + draft
-            + (squashMessage == null ? "" : "-" + Digest.compute(encodeText(squashMessage)));
+            + (squashMessage == null
+                ? ""
+                : "-" + Digest.compute(FileEdits.encodeText(squashMessage)));
     LandRequest request = new LandRequest.OfDraft(key, draft, List.of(), List.of(), squashMessage);
     return switch (LandReplays.sendLand(client, client.getCaller(), request, false)) {
       case LandResult.Landed landed ->

@@ -1,8 +1,11 @@
 package dev.piton.systemtests.read;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.systemtests.harness.Distribution;
+import dev.piton.systemtests.harness.HttpApi;
 import dev.piton.systemtests.harness.Polling;
 import dev.piton.systemtests.harness.TestCluster;
 import io.modelcontextprotocol.client.McpClient;
@@ -14,11 +17,13 @@ import io.modelcontextprotocol.spec.McpSchema;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -183,6 +188,143 @@ class McpTest {
         .contains("more than one");
     assertThat(callTool("propose", change.formatted("main")).at("/error/code").asString())
         .isEqualTo("invalid_request");
+  }
+
+  private String landFile(String path, String mode, byte[] content) {
+    Map<String, String> file =
+        Map.of(
+            "path",
+            path,
+            "mode",
+            mode,
+            "content_base64",
+            Base64.getEncoder().encodeToString(content));
+    return cluster
+        .getApi()
+        .postJson(
+            "/v1/land",
+            Map.of(
+                "base", cluster.getApi().readTip(),
+                "idempotency_key", UUID.randomUUID().toString(),
+                "author", HttpApi.AUTHOR,
+                "message", "Add " + path,
+                "files", List.of(file)))
+        .get("changeset")
+        .asString();
+  }
+
+  private JsonNode proposeFiles(String base, Map<?, ?>... files) {
+    return callTool(
+        "propose",
+        MAPPER.writeValueAsString(Map.of("base", base, "message", "Edit", "files", files)));
+  }
+
+  private static Map<String, Object> createReplacement(
+      String path, String oldText, String newText) {
+    return new HashMap<>(
+        Map.of("path", path, "replace", List.of(Map.of("old", oldText, "new", newText))));
+  }
+
+  private JsonNode readFile(JsonNode draft, String path) {
+    return callTool(
+        "read", MAPPER.writeValueAsString(Map.of("rev", draft.get("changeset"), "path", path)));
+  }
+
+  @Test
+  void textThatIsNotUtf8CannotBeWrittenBackDamaged() {
+    String base = landFile("latin/a", "file", "caf\u00e9=1\n".getBytes(ISO_8859_1));
+    JsonNode result = callTool("read", "{\"path\": \"latin/a\"}");
+    String text = result.get("text").asString();
+    assertThat(result.get("lossy").asBoolean()).isTrue();
+
+    for (Map<?, ?> edit :
+        List.of(
+            Map.of("path", "latin/a", "content", text),
+            Map.of("path", "latin/copy", "content", text),
+            createReplacement("latin/a", "=1\n", "=1\n" + text))) {
+      assertThat(proposeFiles(base, edit).at("/error/message").asString()).contains("U+FFFD");
+    }
+    JsonNode draft = proposeFiles(base, createReplacement("latin/a", "=1", "=2"));
+    assertThat(readFile(draft, "latin/a").get("size").asInt()).isEqualTo(7);
+  }
+
+  @Test
+  void exactTextIsNotLossyAndCanBeWrittenBack() {
+    landFile("exact/long", "file", ("x" + "\u00e9".repeat(30_000)).getBytes(UTF_8));
+    String base = landFile("exact/a", "file", "\ufffd\n".getBytes(UTF_8));
+
+    JsonNode draft = proposeFiles(base, Map.of("path", "exact/a", "content", "\ufffd\nmore\n"));
+
+    assertThat(readFile(draft, "exact/a").get("lossy").asBoolean()).isFalse();
+    assertThat(readFile(draft, "exact/long").get("lossy").asBoolean()).isFalse();
+    assertThat(readFile(draft, "exact/long").get("text").asString()).endsWith("\u00e9");
+  }
+
+  @Test
+  void textBecomesNoSymlinkTarget() {
+    String base = landFile("link/a", "symlink", "docs/a.md".getBytes(UTF_8));
+    assertThat(callTool("read", "{\"path\": \"link/a\"}").get("mode").asString())
+        .isEqualTo("symlink");
+    Map<String, String> write = Map.of("path", "link/a", "content", "Text");
+
+    for (Map<?, ?> edit :
+        List.of(
+            write,
+            Map.of("path", "link/b", "copy_from", "link/a", "content", "Text"),
+            createReplacement("link/a", ".md", ".md\nText"))) {
+      assertThat(proposeFiles(base, edit).at("/error/message").asString()).contains("symlink");
+    }
+    JsonNode regular =
+        proposeFiles(base, Map.of("path", "link/a", "content", "Text", "executable", false));
+    assertThat(readFile(regular, "link/a").get("mode").asString()).isEqualTo("file");
+    JsonNode retargeted = proposeFiles(base, createReplacement("link/a", "a.md", "b.md"));
+    assertThat(readFile(retargeted, "link/a").get("text").asString()).isEqualTo("docs/b.md");
+
+    landFile("link/a", "symlink", "docs/c.md".getBytes(UTF_8));
+    String rebase =
+        MAPPER.writeValueAsString(
+            Map.of("draft", retargeted.get("changeset"), "resolutions", List.of(write)));
+    assertThat(callTool("rebase", rebase).at("/error/message").asString()).contains("symlink");
+  }
+
+  @Test
+  void replaceEditsTheCopySource() {
+    String base =
+        cluster.getApi().landFiles("Add", Map.of("move/new", "new = 1", "move/old", "old = 1"));
+
+    for (String path : List.of("move/old", "move/absent")) {
+      Map<String, Object> edit = createReplacement(path, "1", "2");
+      edit.put("copy_from", "move/new");
+      JsonNode draft = proposeFiles(base, edit, Map.of("path", "move/new", "delete", true));
+      assertThat(readFile(draft, path).get("text").asString()).isEqualTo("new = 2");
+    }
+  }
+
+  @Test
+  void answersEarlyRequestsAndBatchesWithoutTheNotification() {
+    String input =
+        """
+        {"jsonrpc":"2.0","id":"a","method":"ping"}
+        {"jsonrpc":"2.0","id":1,"method":"tools/list"}
+        {"jsonrpc":"2.0","id":2,"method":"initialize","params":{"protocolVersion":"2025-03-26","capabilities":{},"clientInfo":{"name":"sh","version":"1"}}}
+        [{"jsonrpc":"2.0","id":3,"method":"ping"},{"jsonrpc":"2.0","id":4,"method":"tools/call","params":{"name":"log"}}]
+        """;
+
+    List<JsonNode> responses =
+        cluster
+            .createCommand("mcp")
+            .withInput(input)
+            .runSuccessfully()
+            .getStdout()
+            .lines()
+            .map(MAPPER::readTree)
+            .toList();
+
+    assertThat(responses).hasSize(4);
+    assertThat(responses.get(0).toString()).contains("\"id\":\"a\",\"result\":{}");
+    assertThat(responses.get(1).at("/error/code").asInt()).isEqualTo(-32600);
+    assertThat(responses.get(3).at("/0/id").asInt()).isEqualTo(3);
+    assertThat(responses.get(3).at("/1/result/structuredContent").has("changesets")).isTrue();
   }
 
   @Test
