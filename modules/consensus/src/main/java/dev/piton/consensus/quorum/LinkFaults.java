@@ -1,5 +1,7 @@
 package dev.piton.consensus.quorum;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.piton.consensus.LeaderPreference;
 import dev.piton.consensus.quorum.LeaderPlacement.Handover;
 import dev.piton.consensus.quorum.LeaderPlacement.Reason;
@@ -115,12 +117,9 @@ public final class LinkFaults {
   private Optional<Handover> checkReplication(
       long uncommittedNanos, List<Peer> peers, RaftConfiguration membership, long nowNanos) {
     updateWindows(uncommittedNanos, peers, nowNanos);
-    Set<String> waitingIds =
-        selectIds(
-            peers,
-            peer ->
-                windows.get(peer.nodeId()) instanceof Window window
-                    && nowNanos - window.startNanos() >= WINDOW_NANOS);
+    Set<String> waitingIds = new HashSet<>(windows.keySet());
+    waitingIds.removeIf(
+        id -> nowNanos - requireNonNull(windows.get(id)).startNanos() < WINDOW_NANOS);
     if (uncommittedNanos < WINDOW_NANOS || !membership.isQuorum(waitingIds)) {
       return Optional.empty();
     }
