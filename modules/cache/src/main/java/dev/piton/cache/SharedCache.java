@@ -28,6 +28,7 @@ import dev.piton.cache.objects.CachedObject;
 import dev.piton.cache.objects.ObjectCache;
 import dev.piton.cache.objects.TinyLfuMemory;
 import dev.piton.cache.tip.TipPoller;
+import dev.piton.io.BackgroundThreads;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.PathSelection;
@@ -119,7 +120,7 @@ public final class SharedCache extends CacheRepository {
 
   /** A platform thread, which a flood of requests on the virtual threads' carriers cannot delay. */
   private void startThread(String name, Runnable task) {
-    threads.add(Thread.ofPlatform().name(name).daemon().start(task));
+    threads.add(BackgroundThreads.startLoop(name, task));
   }
 
   /** Asks upstream for the tip alone, since the feed delivers the new objects. */

@@ -22,9 +22,16 @@ public final class BlockingCalls {
 
   /** Waits for {@code call} without a timeout, and ignores interrupts. */
   public static <T, E extends Exception> T runCall(Call<T, E> call) throws E {
-    return Thread.currentThread().isVirtual()
-        ? BlockingCalls.<T, E>awaitResult(startCall(call))
-        : call.run();
+    if (!Thread.currentThread().isVirtual()) {
+      return call.run();
+    }
+    CompletableFuture<T> result;
+    try {
+      result = startCall(call);
+    } catch (OutOfMemoryError _) {
+      return call.run(); // The process cannot start a thread now.
+    }
+    return BlockingCalls.<T, E>awaitResult(result);
   }
 
   /** The caller bounds the number of calls in progress. */

@@ -122,7 +122,13 @@ public final class DiskReads implements AutoCloseable {
     if (getStallTime().compareTo(timeout) >= 0 || !acquirePermit()) {
       throw new TimeoutException("disk reads have exceeded timeout=" + timeout);
     }
-    CompletableFuture<T> result = BlockingCalls.startCall(offloaded);
+    CompletableFuture<T> result;
+    try {
+      result = BlockingCalls.startCall(offloaded);
+    } catch (OutOfMemoryError e) {
+      offloadPermits.release();
+      throw new TimeoutException("cannot start a thread for a disk read: " + e.getMessage());
+    }
     var _ = result.whenComplete((_, _) -> offloadPermits.release());
     if (!awaitUninterruptibly(result, deadlineNanos)) {
       throw new TimeoutException("a disk read has exceeded timeout=" + timeout);
@@ -227,7 +233,7 @@ public final class DiskReads implements AutoCloseable {
       addedCarrierCount = carrierCount;
       addedWorkerCount = workerCount;
       if (maxAge > 0) {
-        signalPools();
+        BackgroundThreads.tryRun(DiskReads::signalPools);
       }
     }
     resizePools(-addedCarrierCount, -addedWorkerCount);

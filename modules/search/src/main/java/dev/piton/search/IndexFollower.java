@@ -105,7 +105,7 @@ final class IndexFollower implements AutoCloseable {
     } catch (PitonException e) {
       LOGGER.debug("cannot update the search index", e);
       return MIN_PAUSE;
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | RuntimeException | Error e) {
       LOGGER.warn("cannot update the search index: {}", e.toString());
       return FAILURE_PAUSE;
     }

@@ -1,5 +1,6 @@
 package dev.piton.server;
 
+import dev.piton.io.BackgroundThreads;
 import dev.piton.io.RawClock;
 import dev.piton.security.TimeBounds;
 import java.io.IOException;
@@ -95,11 +96,7 @@ final class ClusterClock {
       saved = times == null ? saved : times;
       savedTime = time;
       // The caller may be a thread of the transport, and the disk may hang.
-      writer =
-          Thread.ofPlatform()
-              .name("clock-writer")
-              .daemon()
-              .start(() -> writeRecord(file, times, time));
+      writer = BackgroundThreads.startLoop("clock-writer", () -> writeRecord(file, times, time));
     }
   }
 

@@ -3,6 +3,7 @@ package dev.piton.server;
 import dev.piton.api.Policy;
 import dev.piton.api.policy.PolicyHolder;
 import dev.piton.config.NodeConfig;
+import dev.piton.io.BackgroundThreads;
 import dev.piton.model.CorruptDataException;
 import dev.piton.server.http.ServedHistory;
 import java.io.IOException;
@@ -69,7 +70,7 @@ final class PolicyRecord {
       }
       newest = policy;
       if (writer == null) {
-        writer = Thread.ofPlatform().name("policy-writer").daemon().start(this::writeNewest);
+        writer = BackgroundThreads.startLoop("policy-writer", this::writeNewest);
       }
       current = writer;
     }

@@ -1,6 +1,7 @@
 package dev.piton.store;
 
 import dev.piton.api.Deadline;
+import dev.piton.io.BackgroundThreads;
 import dev.piton.model.PitonException;
 import dev.piton.query.blame.BlameService;
 import dev.piton.store.replication.AppliedTips;
@@ -30,10 +31,9 @@ final class BlameFollower implements AutoCloseable {
   private final AppliedTips tips;
   private final BlameService service;
   private final long maxBacklogCount;
-  private final Thread thread =
-      Thread.ofPlatform().name("piton-blame").daemon().unstarted(this::runLoop);
+  private final Thread thread = BackgroundThreads.createLoop("piton-blame", this::runLoop);
   private final Thread resumeThread =
-      Thread.ofPlatform().name("piton-blame-resume").daemon().unstarted(this::resumeDerivations);
+      BackgroundThreads.createLoop("piton-blame-resume", this::resumeDerivations);
   private volatile long derivedSequence;
   private Deadline nextRateCheck = Deadline.after(Duration.ofSeconds(1));
   private long rateCheckSequence;

@@ -9,6 +9,7 @@ import dev.piton.api.git.CommitDerivation;
 import dev.piton.api.git.GitRecords;
 import dev.piton.api.git.GitTreeEditor;
 import dev.piton.api.git.MainDerivation;
+import dev.piton.io.BackgroundThreads;
 import dev.piton.model.PitonException;
 import dev.piton.store.replication.AppliedTips;
 import dev.piton.store.replication.LogClient;
@@ -53,10 +54,9 @@ final class GitFollower implements AutoCloseable {
   private final AppliedTips tips;
   private final LogClient logClient;
   private final Repository repository;
-  private final Thread thread =
-      Thread.ofPlatform().name("piton-git").daemon().unstarted(this::runLoop);
+  private final Thread thread = BackgroundThreads.createLoop("piton-git", this::runLoop);
   private final Thread draftThread =
-      Thread.ofPlatform().name("piton-git-drafts").daemon().unstarted(this::runDraftLoop);
+      BackgroundThreads.createLoop("piton-git-drafts", this::runDraftLoop);
   private final ExecutorService hashThreads =
       Executors.newFixedThreadPool(
           Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8),

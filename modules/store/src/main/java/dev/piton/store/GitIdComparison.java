@@ -7,6 +7,7 @@ import dev.piton.api.ServiceRegistry;
 import dev.piton.api.git.GitRecords;
 import dev.piton.consensus.ReplicatedLog;
 import dev.piton.consensus.Voter;
+import dev.piton.io.BackgroundThreads;
 import dev.piton.model.Codec;
 import dev.piton.model.PitonException;
 import dev.piton.store.storage.Storage;
@@ -59,7 +60,9 @@ final class GitIdComparison implements AutoCloseable {
   private final Map<String, Thread> callsByPeerId = new ConcurrentHashMap<>();
 
   private final Thread thread =
-      Thread.ofVirtual().name("piton-git-comparison").unstarted(this::runLoop);
+      Thread.ofVirtual()
+          .name("piton-git-comparison")
+          .unstarted(() -> BackgroundThreads.repeatUntilDone(this::runLoop));
   private volatile boolean isDiverged;
 
   GitIdComparison(

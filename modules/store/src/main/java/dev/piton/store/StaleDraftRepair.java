@@ -1,6 +1,7 @@
 package dev.piton.store;
 
 import dev.piton.api.Deadline;
+import dev.piton.io.BackgroundThreads;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.PitonException;
 import dev.piton.store.entry.SupersedeDraftsCommand;
@@ -25,8 +26,7 @@ final class StaleDraftRepair implements AutoCloseable {
 
   private final ChangeRules rules;
   private final LogClient logClient;
-  private final Thread thread =
-      Thread.ofPlatform().name("piton-draft-repair").daemon().unstarted(this::runLoop);
+  private final Thread thread = BackgroundThreads.createLoop("piton-draft-repair", this::runLoop);
 
   StaleDraftRepair(Storage storage, LogClient logClient) {
     this.rules = new ChangeRules(storage);

@@ -1,6 +1,7 @@
 package dev.piton.store;
 
 import dev.piton.api.Deadline;
+import dev.piton.io.BackgroundThreads;
 import dev.piton.model.BlobId;
 import dev.piton.model.FileListId;
 import dev.piton.model.ObjectId;
@@ -58,8 +59,7 @@ final class UploadCollector implements AutoCloseable {
   private final StoreStateMachine machine;
   private final LogClient logClient;
   private final Admission admission;
-  private final Thread thread =
-      Thread.ofPlatform().name("piton-collector").daemon().unstarted(this::runLoop);
+  private final Thread thread = BackgroundThreads.createLoop("piton-collector", this::runLoop);
 
   UploadCollector(
       Storage storage, StoreStateMachine machine, LogClient logClient, Admission admission) {

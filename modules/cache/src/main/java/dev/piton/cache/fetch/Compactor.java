@@ -4,6 +4,7 @@ import dev.piton.api.Want;
 import dev.piton.cache.objects.CachedObject;
 import dev.piton.cache.objects.ObjectCache;
 import dev.piton.cache.objects.WalkRecorder;
+import dev.piton.io.BackgroundThreads;
 import dev.piton.model.BlobId;
 import dev.piton.model.Limits;
 import dev.piton.model.ObjectFrames;
@@ -41,7 +42,7 @@ final class Compactor {
         && queue.add(id)
         && !isRunning) {
       isRunning = true;
-      Thread.startVirtualThread(this::drainQueue);
+      Thread.startVirtualThread(() -> BackgroundThreads.repeatUntilDone(this::drainQueue));
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.piton.cache.log;
 
 import dev.piton.api.Deadline;
+import dev.piton.io.BackgroundThreads;
 import java.io.BufferedOutputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -73,7 +74,7 @@ final class LogWriter implements AutoCloseable {
     this.capacityBytes = capacityBytes;
     this.maxEntryCount = maxEntryCount;
     evictor = new Evictor(table, this::drainQueue);
-    thread = Thread.ofPlatform().name("disk-cache-writer").daemon().unstarted(this::runWriter);
+    thread = BackgroundThreads.createLoop("disk-cache-writer", this::runWriter);
   }
 
   void start() {

@@ -14,6 +14,7 @@ import dev.piton.server.HostRoutes;
 import dev.piton.server.Node;
 import dev.piton.server.access.JoinOptions;
 import dev.piton.server.observability.LogConfigurator;
+import dev.piton.server.observability.ThreadFailures;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.function.Function;
@@ -85,6 +86,7 @@ public final class ServeCommand implements Subcommand {
         name,
         invocation.getStderr().getStream(),
         logsRequests || invocation.getVariable("PITON_DEBUG").isPresent());
+    ThreadFailures.installHandler();
     // Linking zstd takes 100 ms, which the first read of a file would wait for.
     Thread.ofPlatform()
         .name("zstd-linker")

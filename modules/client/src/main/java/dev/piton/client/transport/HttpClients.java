@@ -125,7 +125,17 @@ public final class HttpClients implements AutoCloseable {
   }
 
   private static ClientConnector configureConnector(ClientConnector connector, int selectorCount) {
-    QueuedThreadPool threads = new QueuedThreadPool(32, 2);
+    QueuedThreadPool threads =
+        new QueuedThreadPool(32, 2) {
+          @Override
+          public void execute(Runnable task) {
+            try {
+              super.execute(task);
+            } catch (OutOfMemoryError _) {
+              // No thread could be added, but the task is queued. The error would end a selector.
+            }
+          }
+        };
     threads.setName("piton-client");
     threads.setDaemon(true);
     threads.setReservedThreads(0);

@@ -1,5 +1,6 @@
 package dev.piton.consensus.jraft;
 
+import dev.piton.io.BackgroundThreads;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +31,10 @@ final class Lifecycle {
     var _ =
         stopped.whenComplete((_, cause) -> {
           if (cause != null) {
-            Thread.ofPlatform().name("raft-fatal-error").start(() -> handler.accept(cause));
+            BackgroundThreads.startThread(
+                Thread.ofPlatform()
+                    .name("raft-fatal-error")
+                    .unstarted(() -> handler.accept(cause)));
           }
         });
   }

@@ -12,6 +12,7 @@ import dev.piton.config.ConfigException;
 import dev.piton.config.NodeConfig;
 import dev.piton.config.Role;
 import dev.piton.io.AtomicFiles;
+import dev.piton.io.BackgroundThreads;
 import dev.piton.model.CorruptDataException;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
@@ -47,8 +48,7 @@ public final class HostEnrollment implements AutoCloseable {
   private final HostCredential credential;
   private final RegionAddresses addresses;
   private final PitonClient client;
-  private final Thread thread =
-      Thread.ofPlatform().name("host-enrollment").daemon().unstarted(this::sendReports);
+  private final Thread thread = BackgroundThreads.createLoop("host-enrollment", this::sendReports);
 
   private volatile List<URI> upstreams;
   private volatile HostService.@Nullable Enrollment enrollment;

@@ -2,6 +2,7 @@ package dev.piton.server.admission;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.io.BackgroundThreads;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.MemoryLimitException;
 import dev.piton.model.PitonException;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
@@ -41,6 +43,7 @@ public final class AdmissionController implements AutoCloseable {
       Thread.ofPlatform().name("query").daemon().factory();
 
   private final AdmissionLimits limits;
+  private final ThreadFactory queryThreads;
   private final MemoryBudget.Dispatcher budgetDispatcher;
   private final HeapPool.Share connectionMemory;
   private final HeapPool pool;
@@ -63,7 +66,7 @@ public final class AdmissionController implements AutoCloseable {
 
   /** A platform thread: a virtual one would put its starts ahead of threads that I/O has woken. */
   private final Thread dispatcher =
-      Thread.ofPlatform().name("admission").daemon().unstarted(this::dispatchRequests);
+      BackgroundThreads.createLoop("admission", this::dispatchRequests);
 
   private int startingCount;
   private int queuedCount;
@@ -71,7 +74,8 @@ public final class AdmissionController implements AutoCloseable {
   private volatile long largeProgressNanos = System.nanoTime();
   private volatile Runnable cacheEvictor = () -> {};
 
-  private AdmissionController(AdmissionLimits limits) {
+  private AdmissionController(AdmissionLimits limits, ThreadFactory queryThreads) {
+    this.queryThreads = queryThreads;
     this.limits = limits;
     budgetDispatcher =
         new MemoryBudget.Dispatcher() {
@@ -145,7 +149,11 @@ public final class AdmissionController implements AutoCloseable {
   }
 
   public static AdmissionController start(AdmissionLimits limits) {
-    AdmissionController controller = new AdmissionController(limits);
+    return start(limits, PLATFORM_THREADS);
+  }
+
+  static AdmissionController start(AdmissionLimits limits, ThreadFactory queryThreads) {
+    AdmissionController controller = new AdmissionController(limits, queryThreads);
     controller.dispatcher.start();
     return controller;
   }
@@ -364,8 +372,24 @@ public final class AdmissionController implements AutoCloseable {
       return;
     }
     ThreadFactory threads =
-        request.getRequestClass() == RequestClass.QUERY ? PLATFORM_THREADS : VIRTUAL_THREADS;
-    threads.newThread(() -> runRequest(request)).start();
+        request.getRequestClass() == RequestClass.QUERY ? queryThreads : VIRTUAL_THREADS;
+    // A virtual thread whose start has failed may run nevertheless.
+    AtomicBoolean isDecided = new AtomicBoolean();
+    try {
+      threads
+          .newThread(() -> {
+            if (!isDecided.getAndSet(true)) {
+              runRequest(request);
+            }
+          })
+          .start();
+    } catch (OutOfMemoryError _) {
+      if (!isDecided.getAndSet(true)) {
+        leaveStartWindow();
+        request.releaseSlot();
+        rejectRequest(request, "cannot start a thread");
+      }
+    }
   }
 
   private void runRequest(Ticket ticket) {
@@ -485,7 +509,7 @@ public final class AdmissionController implements AutoCloseable {
       // A large job may wait for its disk, and would start again from its first file.
       if (request.getRequest().getStallNanos() > (request.waitsInTurn() ? 3 : 1) * timeoutNanos) {
         abortedCount.increment();
-        request.getRequest().abort();
+        BackgroundThreads.tryRun(request.getRequest()::abort);
       }
     }
   }
@@ -499,7 +523,8 @@ public final class AdmissionController implements AutoCloseable {
     if (readmission != null) {
       readmission.complete(rejection);
     } else {
-      request.getRequest().reject(rejection);
+      // The dispatcher has other requests to decide.
+      BackgroundThreads.tryRun(() -> request.getRequest().reject(rejection));
     }
   }
 }

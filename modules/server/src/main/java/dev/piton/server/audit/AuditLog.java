@@ -6,6 +6,7 @@ import dev.piton.api.Caller;
 import dev.piton.api.HostService;
 import dev.piton.api.ServiceCall;
 import dev.piton.client.protocol.FetchProtocol;
+import dev.piton.io.BackgroundThreads;
 import dev.piton.server.http.RequestRecord;
 import dev.piton.server.observability.RateLimit;
 import java.io.BufferedOutputStream;
@@ -51,7 +52,7 @@ public final class AuditLog implements Consumer<RequestRecord>, AutoCloseable {
   private final RateLimit anonymousLines = new RateLimit(MAX_ANONYMOUS_LINES_PER_SECOND);
   private final LongAdder droppedCount = new LongAdder();
   private final Thread writer =
-      Thread.ofPlatform().name("audit-writer").daemon().unstarted(this::writeQueuedLines);
+      BackgroundThreads.createLoop("audit-writer", this::writeQueuedLines);
 
   // Guarded by this.
   private List<byte[]> queue = new ArrayList<>();

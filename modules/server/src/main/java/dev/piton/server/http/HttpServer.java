@@ -63,6 +63,15 @@ public final class HttpServer implements AutoCloseable {
     budget = handler.getConnectionBudget();
     QueuedThreadPool threads =
         new QueuedThreadPool(16 + 6 * SELECTOR_COUNT, 2) {
+          @Override
+          public void execute(Runnable task) {
+            try {
+              super.execute(task);
+            } catch (OutOfMemoryError _) {
+              // No thread could be added, but the task is queued. The error would end a selector.
+            }
+          }
+
           // Queues the task for a failed request, since no thread of this pool blocks. Jetty would
           // start a platform thread for each.
           @Override

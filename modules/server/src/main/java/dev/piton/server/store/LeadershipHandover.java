@@ -3,6 +3,7 @@ package dev.piton.server.store;
 import dev.piton.api.Deadline;
 import dev.piton.consensus.LeaderPreference;
 import dev.piton.consensus.ReplicatedLog;
+import dev.piton.io.BackgroundThreads;
 import dev.piton.model.PitonException;
 import dev.piton.server.endpoint.NodeStatus;
 import java.time.Duration;
@@ -53,7 +54,7 @@ public final class LeadershipHandover implements AutoCloseable {
     this.log = log;
     this.statusSource = statusSource;
     this.peers = peers;
-    monitor = Thread.ofPlatform().name("piton-handover").daemon().start(this::monitorStatus);
+    monitor = BackgroundThreads.startLoop("piton-handover", this::monitorStatus);
   }
 
   /** Does nothing unless this store leads. A null {@code storeName} lets Raft choose. */
@@ -68,6 +69,12 @@ public final class LeadershipHandover implements AutoCloseable {
   }
 
   private void monitorStatus() {
+    while (!Thread.currentThread().isInterrupted()) {
+      checkUntilFailure();
+    }
+  }
+
+  private void checkUntilFailure() {
     try {
       while (true) {
         Thread.sleep(CHECK_INTERVAL);
@@ -78,8 +85,10 @@ public final class LeadershipHandover implements AutoCloseable {
           transferToSuccessor(status, reason);
         }
       }
-    } catch (InterruptedException | PitonException e) { // A status read reports an interrupt too.
-      LOG.debug("the store is closing");
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    } catch (PitonException e) { // A status read reports an interrupt too.
+      LOG.debug("cannot check the leader's health", e);
     }
   }
 

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -50,6 +51,33 @@ class AdmissionControllerTest {
     assertThat(submitRequest(BULK, "other").awaitDecision()).isTrue();
     assertThat(submitRequest(READ, "flood").awaitDecision()).isTrue();
     assertThat(controller.getRunningCount(BULK)).isLessThanOrEqualTo(8);
+  }
+
+  @Test
+  void failedStartOfThreadRejectsTheRequestAndFreesItsSlot() {
+    AtomicBoolean isAtLimit = new AtomicBoolean();
+    controller =
+        AdmissionController.start(
+            createLimits(1, 100, NEVER),
+            task -> {
+              if (isAtLimit.get()) {
+                throw new OutOfMemoryError("unable to create native thread");
+              }
+              return Thread.ofPlatform().daemon().unstarted(task);
+            });
+    submitRequests(10, RequestClass.QUERY, "ci");
+    assertThat(requests.getFirst().awaitDecision()).isTrue();
+
+    isAtLimit.set(true);
+    requests.getFirst().finished.complete(true);
+    assertThat(requests.subList(1, 10)).noneMatch(FakeRequest::awaitDecision);
+    for (int index = 0; index < 20; index++) {
+      assertThat(submitRequest(RequestClass.QUERY, "ci").awaitDecision()).isFalse();
+    }
+
+    isAtLimit.set(false);
+    assertThat(submitRequest(RequestClass.QUERY, "ci").awaitDecision()).isTrue();
+    assertThat(submitRequest(READ, "ci").awaitDecision()).isTrue();
   }
 
   @Test

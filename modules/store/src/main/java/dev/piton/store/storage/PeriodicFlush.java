@@ -1,5 +1,6 @@
 package dev.piton.store.storage;
 
+import dev.piton.io.BackgroundThreads;
 import dev.piton.model.PitonException;
 import java.time.Duration;
 import java.util.concurrent.Executors;
@@ -32,7 +33,10 @@ final class PeriodicFlush implements AutoCloseable {
   void start() {
     var _ =
         executor.scheduleWithFixedDelay(
-            this::flushIfDue, 0, INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+            () -> BackgroundThreads.tryRun(this::flushIfDue),
+            0,
+            INTERVAL.toMillis(),
+            TimeUnit.MILLISECONDS);
   }
 
   /** Adds no flush to a load under which RocksDB has flushed since the previous call. */
