@@ -207,6 +207,7 @@ int run_file_operation(int directory, const char *name, int other, const struct 
     case MARK_TOP_DIRECTORY: return mark_top_directory(directory);
     case READ_ATTRIBUTES: return read_attributes(directory, reply);
     case LIST_NAMES: return lseek(directory, 0, SEEK_SET) < 0 ? -errno : list_directory(directory, false, reply);
+    case LIST_MOUNT_POINTS: return list_mount_points(directory, reply);
     case LIST_STATUSES: return list_directory(directory, true, reply);
     case COMPARE_DIRECTORY: return compare_with_access(directory, operation, reply);
     case READ_STATUS: return append_status(directory, name, reply);

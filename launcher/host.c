@@ -24,8 +24,8 @@ enum { CONNECTION_LOST = -2, HOST_UNAVAILABLE = -3, CHANGESET_ID_LENGTH = 64, MA
 
 enum { RESTART_POLL_MICROSECONDS = 100000, RESTART_TIMEOUT_SECONDS = 45 };
 
-/* Tells the host that this launcher has COMPARE_DIRECTORY. That of 0.6.0 sets bit 16 instead. */
-enum { FLAG_CAN_COMPARE = 32 };
+/* Tell the host that this launcher has COMPARE_DIRECTORY and LIST_MOUNT_POINTS. That of 0.6.0 sets bit 16 instead. */
+enum { FLAG_CAN_COMPARE = 32, FLAG_CAN_LIST_MOUNT_POINTS = 64 };
 
 static struct {
   const char *url, *token, *working_directory;
@@ -73,7 +73,7 @@ static void encode_request(void) {
     close(file);
   }
   int flags = isatty(STDOUT_FILENO) | isatty(STDERR_FILENO) << 1 | target.has_parent << 2 | target.is_absent << 3 |
-              FLAG_CAN_COMPARE;
+              FLAG_CAN_COMPARE | FLAG_CAN_LIST_MOUNT_POINTS;
   snprintf(numbers, sizeof numbers, "%u", geteuid());
   size_t start = begin_reply(&pending_replies);
   const char *fields[] = {numbers,     boot_id,         job.pinned_main, getenv("PITON_DEBUG"), job.working_directory,

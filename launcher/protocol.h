@@ -51,6 +51,8 @@ enum operation_code {
   LIST_STATUSES,
   COMPARE_DIRECTORY,
   MOVE_FILE,
+  /* It takes no name, and occurs outside batches. */
+  LIST_MOUNT_POINTS,
 };
 
 enum { FLAG_REPLY = 1, FLAG_IGNORE_FAILURE = 2, FLAG_BATCH = 4 };
@@ -130,6 +132,9 @@ int run_file_operation(int directory, const char *name, int other, const struct 
 int remove_tree(int directory, const char *name, bool removes_files);
 int read_status(int directory, const char *name, struct file_status *result);
 int list_directory(int directory, bool has_statuses, struct buffer *reply);
+
+/* mount.c: appends the path of each mount point below the directory, relative to it, with a NUL. */
+int list_mount_points(int directory, struct buffer *reply);
 
 /* compare.c: returns how far the directory is as the data expects it. */
 int compare_directory(int directory, const char *data, size_t size, struct buffer *reply);

@@ -183,7 +183,7 @@ static bool is_permitted_rename(const struct operation *operation) {
 
 static bool is_permitted(const struct operation *operation) {
   struct operation_header header = operation->header;
-  if (header.code < READ_STATUS) return header.handle != PARENT_HANDLE;
+  if (header.code < READ_STATUS || header.code == LIST_MOUNT_POINTS) return header.handle != PARENT_HANDLE;
   if (header.code == READ_STATUS && operation->name[0] == '\0') return true;
   if (header.code >= WRITE_FILE || (header.code >= OPEN_FILE && header.handle == PARENT_HANDLE)) return false;
   return is_reachable_name(header.handle, operation->name) && (header.code != RENAME || is_permitted_rename(operation));

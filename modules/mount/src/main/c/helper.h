@@ -64,7 +64,7 @@ _Noreturn void read_ahead(int connection, const struct request *request);
 void read_paths(int root, const char *paths, size_t size);
 
 /* storage.c: the directories of the jobs, below the working directory. */
-enum { JOB_PATH_BYTES = 96 };
+enum { JOB_PATH_BYTES = 160 };
 /* What a later boot needs to mount a job's files again. */
 struct job_record {
   /* In saved/. It stands for the job's user and the directory under the mount. */
@@ -72,6 +72,14 @@ struct job_record {
   char boot_id[BOOT_ID_BYTES];
   char layers[MAX_LAYER_COUNT][LAYER_NAME_BYTES];
 };
+/* In .piton, as in Layout.java. While a resumed mount has it, the end of its namespace saves it again. */
+#define UNREPORTED_MARK "unreported-mount"
+
+enum { SAVED_JOB_ABSENT = -1, SAVED_JOB_AMBIGUOUS = -2 };
+
+int open_child(int parent, const char *name);
+int lock_saved_job(const char *saved_path, const char *legacy_path, char path[static JOB_PATH_BYTES], struct job_record *record);
+void release_job(const char *path);
 int write_job_record(int job_directory, const struct job_record *record);
 bool read_job_record(int job_directory, struct job_record *record);
 bool prepare_storage(void);
@@ -83,5 +91,9 @@ void discard_entry(int parent, const char *name);
 void save_jobs(void);
 void expire_saved_jobs(void);
 void empty_trash(void);
+
+/* state.c: the first .piton/state of a mount, which is not synced. */
+void record_initial_state(int job_directory, int metadata, const char *bytes, size_t size);
+int restore_initial_state(int job_directory, int metadata);
 
 #endif

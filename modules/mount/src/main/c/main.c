@@ -233,7 +233,7 @@ static void read_unmount_events(void) {
   while (read(unmount_events, &event, sizeof event) == sizeof event) {
     if (!(event.mask & IN_UNMOUNT)) continue;
     format_job_path(path, event.wd);
-    discard_entry(AT_FDCWD, path);
+    release_job(path);
     has_trash = true;
   }
 }

@@ -98,7 +98,7 @@ static void add_layers(int context, const char names[][LAYER_NAME_BYTES], int us
   }
 }
 
-static int create_overlay(const struct job_record *record, const struct job *job, int upper, int work, unsigned attributes) {
+static int configure_overlay(const struct job_record *record, const struct job *job, int upper, int work) {
   static const char *const OPTIONS[][2] = {{"source", "piton"}, {"redirect_dir", "on"}, {"xino", "on"},
                                            {"index", "off"},    {"metacopy", "off"},    {"nfs_export", "off"}};
   int context = check_call(fsopen("overlay", FSOPEN_CLOEXEC), "use overlayfs");
@@ -110,14 +110,27 @@ static int create_overlay(const struct job_record *record, const struct job *job
   add_layers(context, record->layers, job->user_namespace);
   check_call(fsconfig(context, FSCONFIG_SET_FD, "upperdir", NULL, upper), "keep an overlay's files on its file system");
   check_call(fsconfig(context, FSCONFIG_SET_FD, "workdir", NULL, work), "keep an overlay's files on its file system");
-  check_call(fsconfig(context, FSCONFIG_CMD_CREATE, NULL, NULL, 0), "create the overlay");
+  return context;
+}
+
+static int create_overlay(const struct job_record *record, const struct job *job, int upper, int work, unsigned attributes) {
+  int context = configure_overlay(record, job, upper, work);
+  int result = fsconfig(context, FSCONFIG_CMD_CREATE, NULL, NULL, 0);
+  if (result != 0 && errno == EIO) {
+    /* The kernel refuses a volatile overlay until syncfs has reported its file system's last write error. */
+    if (syncfs(upper) != 0) fprintf(stderr, "an earlier write of a mount has failed: %m\n");
+    close(context);
+    context = configure_overlay(record, job, upper, work);
+    result = fsconfig(context, FSCONFIG_CMD_CREATE, NULL, NULL, 0);
+  }
+  check_call(result, "create the overlay");
   return check_call(fsmount(context, FSMOUNT_CLOEXEC, attributes), "mount the overlay");
 }
 
 /* A volatile overlay ignores fsync. Through this read-only view of the real .piton, a command can sync its records. */
 static void attach_sync_view(int overlay, int metadata) {
   int view = check_call(open_tree(metadata, "", OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC | AT_EMPTY_PATH), "open .piton");
-  set_mount_attributes(view, (struct mount_attr){.attr_set = MOUNT_ATTR_RDONLY | MOUNT_ATTR_NOSUID | MOUNT_ATTR_NODEV},
+  set_mount_attributes(view, (struct mount_attr){.attr_set = MOUNT_ATTR_RDONLY | MOUNT_ATTR_NOSUID | MOUNT_ATTR_NODEV | MOUNT_ATTR_NOEXEC},
                        "restrict the view of .piton");
   check_call(move_mount(view, "", overlay, ".piton/mount", MOVE_MOUNT_F_EMPTY_PATH), "attach the view of .piton");
 }
@@ -139,32 +152,53 @@ struct job_files {
   char path[JOB_PATH_BYTES];
 };
 
-static int open_child(int parent, const char *name) { return openat(parent, name, O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC); }
-
-/* An inode number alone is used again, so a directory without a birth time has no earlier mount. */
-static bool format_saved_path(int directory, const struct job *job, char path[static JOB_PATH_BYTES]) {
+/*
+ * Stores the name that stands for the job's user and `directory` in saved/, and the name that 0.7.0
+ * gave them. An inode number alone is used again, so a directory without a birth time has no earlier mount.
+ */
+static bool identify_directory(int directory, const struct statfs *file_system, const struct job *job,
+                               char path[static JOB_PATH_BYTES], char legacy_path[static JOB_PATH_BYTES]) {
+  uint32_t type = (uint32_t)file_system->f_type;
+  /* Containers of one image share its inodes. The id of any other type can change with the device's number. */
+  uint64_t file_system_id = 0;
+  if (type == OVERLAYFS_SUPER_MAGIC || type == BTRFS_SUPER_MAGIC || type == ZFS_MAGIC) {
+    memcpy(&file_system_id, &file_system->f_fsid, sizeof file_system_id);
+  }
   struct statx status;
   check_call(statx(directory, "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &status), "read the directory's status");
-  snprintf(path, JOB_PATH_BYTES, "saved/%u-%llu-%lld.%u", job->credentials.uid, (unsigned long long)status.stx_ino,
+  snprintf(legacy_path, JOB_PATH_BYTES, "saved/%u-%llu-%lld.%u", job->credentials.uid, (unsigned long long)status.stx_ino,
            (long long)status.stx_btime.tv_sec, status.stx_btime.tv_nsec);
+  if (type == OVERLAYFS_SUPER_MAGIC) {
+    /* The copy-up gives the directory its own birth time, which no later change then resets. */
+    futimens(directory, NULL);
+    check_call(statx(directory, "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &status), "read the directory's status");
+  }
+  snprintf(path, JOB_PATH_BYTES, "saved/%u-%llx-%llx-%llx.%x", job->credentials.uid, (unsigned long long)file_system_id,
+           (unsigned long long)status.stx_ino, (unsigned long long)status.stx_btime.tv_sec, status.stx_btime.tv_nsec);
   return status.stx_mask & STATX_BTIME;
 }
 
-/* Takes the layers of an earlier boot's mount into `record`. One of this boot may still be in use. */
-static bool open_saved_files(struct job_record *record, struct job_files *files) {
+/* Takes the layers of an earlier boot's mount into `record`. */
+static bool open_saved_files(struct job_record *record, const char *legacy_path, const struct job *job, struct job_files *files) {
   struct job_record saved;
-  strcpy(files->path, record->saved_path);
-  files->directory = open_child(AT_FDCWD, files->path);
-  if (files->directory < 0 || flock(files->directory, LOCK_EX | LOCK_NB) != 0 || !read_job_record(files->directory, &saved) ||
-      strcmp(saved.boot_id, boot_id) == 0) {
-    return false;
+  files->directory = lock_saved_job(record->saved_path, legacy_path, files->path, &saved);
+  if (files->directory == SAVED_JOB_AMBIGUOUS) {
+    char message[400];
+    snprintf(message, sizeof message,
+             "had the mounts of several jobs before the reboot, so none is brought back. Their files stay in "
+             "DATA_DIRECTORY.mounts/%s* for 7 days; repeat the command for a new mount", record->saved_path);
+    exit_with_reply(REPLY_REFUSED, message);
   }
+  if (files->directory < 0) return false;
   files->upper = open_child(files->directory, "upper");
   files->metadata = open_child(files->upper, ".piton");
   if (open_child(files->metadata, "mount") < 0) return false;
   memcpy(record->layers, saved.layers, sizeof saved.layers);
   /* overlayfs refuses the work directory of a volatile mount. */
   discard_entry(files->directory, "work");
+  check_call(restore_initial_state(files->directory, files->metadata), "restore .piton/state");
+  unlinkat(files->metadata, UNREPORTED_MARK, 0);
+  write_file(files->metadata, UNREPORTED_MARK, "", 0, &job->credentials);
   return true;
 }
 
@@ -175,6 +209,15 @@ static void create_files(const struct request *request, const struct job *job, m
   files->metadata = create_directory(files->upper, ".piton", 0755, &job->credentials);
   check_call(mkdirat(files->metadata, "mount", 0755), "create a directory");
   write_file(files->metadata, "state", request->data, request->data_size, &job->credentials);
+  record_initial_state(files->directory, files->metadata, request->data, request->data_size);
+}
+
+/* From here on, the end of the overlay removes its files. */
+static void register_job(int storage, const struct job_files *files, const struct job_record *record, int watch) {
+  char path[JOB_PATH_BYTES];
+  format_job_path(path, watch);
+  check_call(renameat(storage, files->path, storage, path), "name the job's directory");
+  check_call(write_job_record(files->directory, record), "record the mount");
 }
 
 void mount_overlay(int connection, const struct request *request, const struct job *job) {
@@ -192,19 +235,21 @@ void mount_overlay(int connection, const struct request *request, const struct j
   struct job_files files;
   memcpy(record.layers, request->layers, sizeof record.layers);
   strcpy(record.boot_id, boot_id);
-  bool is_resumed = format_saved_path(directory, job, record.saved_path) && open_saved_files(&record, &files);
+  char legacy_path[JOB_PATH_BYTES];
+  bool is_resumed = identify_directory(directory, &file_system, job, record.saved_path, legacy_path) &&
+                    open_saved_files(&record, legacy_path, job, &files);
   if (!is_resumed) create_files(request, job, status.st_mode & 0777, &files);
   unsigned attributes = MOUNT_ATTR_NOSUID | MOUNT_ATTR_NODEV | (file_system.f_flags & ST_NOEXEC ? MOUNT_ATTR_NOEXEC : 0);
   int overlay = create_overlay(&record, job, files.upper, create_directory(files.directory, "work", 0700, NULL), attributes);
   attach_sync_view(overlay, files.metadata);
-  check_call(write_job_record(files.directory, &record), "record the mount");
-
-  char path[JOB_PATH_BYTES];
   int storage = check_call(open(".", O_PATH | O_CLOEXEC), "open its directory");
-  format_job_path(path, watch_directory(overlay));
-  check_call(renameat(storage, files.path, storage, path), "name the job's directory");
+  int watch = watch_directory(overlay);
+  /* Saved files stay in saved/ until they are attached, and no timeout separates those two steps. */
+  if (!is_resumed) register_job(storage, &files, &record, watch);
   enter_namespace(job);
+  if (is_resumed) alarm(0);
   check_call(move_mount(overlay, "", directory, "", MOVE_MOUNT_F_EMPTY_PATH | MOVE_MOUNT_T_EMPTY_PATH), "attach the overlay");
+  if (is_resumed) register_job(storage, &files, &record, watch);
   exit_with_reply(is_resumed ? REPLY_RESUMED : REPLY_SUCCESS, "");
 }
 
@@ -222,6 +267,7 @@ void unmount_overlay(int connection, const struct job *job) {
   enter_namespace(job);
   check_call(fchdir(directory), "enter the overlay");
   check_call(umount2(".", MNT_DETACH), "detach the overlay");
+  unlinkat(open_child(open_child(open_child(storage, path), "upper"), ".piton"), UNREPORTED_MARK, 0);
   send_reply(connection, REPLY_SUCCESS, "");
   /* The last reference pays for freeing the overlay's inodes, which the job need not wait for. */
   poll(&(struct pollfd){.fd = job->process, .events = POLLIN}, 1, JOB_EXIT_TIMEOUT_MILLISECONDS);

@@ -26,6 +26,7 @@ import dev.piton.workspace.state.IndexEntry;
 import dev.piton.workspace.state.IndexReader;
 import dev.piton.workspace.state.Layout;
 import dev.piton.workspace.state.LockedWorkspace;
+import dev.piton.workspace.state.MountedFiles;
 import dev.piton.workspace.state.PathMarks;
 import dev.piton.workspace.state.PendingRebase;
 import dev.piton.workspace.state.RootExchange;
@@ -213,13 +214,19 @@ public final class Workspace implements AutoCloseable {
   /** Returns those of {@code paths} at or below which the base has a checked-out file. */
   public Set<RepositoryPath> selectTrackedPaths(Collection<RepositoryPath> paths) {
     Set<RepositoryPath> trackedPaths = new HashSet<>();
-    try (IndexReader index = locked.openIndex(state, repository)) {
+    try (IndexReader index = locked.openIndex(state, repository);
+        LocalFiles files = openLocalFiles()) {
       IndexEntry entry = index.readEntry();
       for (RepositoryPath path : new TreeSet<>(paths)) {
-        while (entry != null && entry.path().compareTo(path) < 0) {
+        while (entry != null && entry.path().compareTo(path) < 0 && !path.isBelow(entry.path())) {
           entry = index.readEntry();
         }
-        if (entry != null && entry.path().isWithin(path)) {
+        // An unchanged directory of a mount is one entry, and has exactly the base's files.
+        if (entry != null
+            && (entry.path().isWithin(path)
+                || (path.isBelow(entry.path())
+                    && MountedFiles.isWholeDirectory(entry)
+                    && files.hasPath(path)))) {
           trackedPaths.add(path);
         }
       }

@@ -96,6 +96,10 @@ record JobRequest(
     return (flags & 8) != 0;
   }
 
+  boolean canListMountPoints() {
+    return (flags & 64) != 0;
+  }
+
   boolean canCompare() {
     return (flags & 32) != 0;
   }

@@ -47,6 +47,7 @@ final class JobSession implements HostedJob, CheckoutTarget {
     this.request = JobRequest.decode(channel.readReply());
     this.pinnedTips = request.pinnedTips();
     channel.setCanCompare(request.canCompare());
+    channel.setCanListMountPoints(request.canListMountPoints());
   }
 
   /** {@code name} is the command that the request was admitted as. */

@@ -11,6 +11,7 @@ import dev.piton.systemtests.harness.ScratchDirectory;
 import dev.piton.systemtests.harness.TestCluster;
 import dev.piton.systemtests.harness.TestCommand;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -77,6 +78,18 @@ final class JobContainer implements AutoCloseable {
   /** Returns the directory of the helper's socket and of the jobs' files. */
   static Path getHelperDirectory(TestCluster cluster) {
     return Path.of(cluster.getFirstHost().dataDirectory() + ".mounts");
+  }
+
+  static List<ProcessHandle> listHelperProcesses(TestCluster cluster) {
+    String dataDirectory = cluster.getFirstHost().dataDirectory().toString();
+    return ProcessHandle.allProcesses()
+        .filter(process ->
+            process
+                .info()
+                .commandLine()
+                .filter(line -> line.contains("piton-mount-helper") && line.endsWith(dataDirectory))
+                .isPresent())
+        .toList();
   }
 
   Path getHome() {

@@ -50,16 +50,7 @@ class MountFaultsTest {
   }
 
   private List<ProcessHandle> listHelperProcesses() {
-    return ProcessHandle.allProcesses()
-        .filter(process ->
-            process
-                .info()
-                .commandLine()
-                .filter(line ->
-                    line.contains("piton-mount-helper")
-                        && line.endsWith(host.dataDirectory().toString()))
-                .isPresent())
-        .toList();
+    return JobContainer.listHelperProcesses(cluster);
   }
 
   @Test

@@ -23,12 +23,7 @@ public final class Directories {
    * caller excludes other writers.
    */
   public static void replaceFile(Directory directory, String name, byte[] content) {
-    replaceFile(directory, name, content, null);
-  }
 
-  /** As above, where a sync has an effect only in {@code view}, which shows the same directory. */
-  public static void replaceFile(
-      Directory directory, String name, byte[] content, @Nullable Directory view) {
     String temporaryName = name + ".tmp";
     directory.removeFile(temporaryName);
     try (OpenFile file = directory.createFile(temporaryName, false)) {
@@ -37,14 +32,10 @@ public final class Directories {
         file.sync();
       }
     }
-    if (view != null) {
-      try (OpenFile file = view.openFile(temporaryName)) {
-        file.sync();
-      }
-    }
+
     directory.renameChild(temporaryName, directory, name, Directory.RenameMode.REPLACE);
     if (directory.canSync()) {
-      (view != null ? view : directory).sync();
+      directory.sync();
     }
   }
 }

@@ -31,8 +31,8 @@ public abstract sealed class Directory implements AutoCloseable
     }
   }
 
-  private final @Nullable Directory parent;
-  private final String ownName;
+  final @Nullable Directory parent;
+  final String ownName;
 
   Directory(@Nullable Directory parent, String ownName) {
     this.parent = parent;
@@ -175,6 +175,20 @@ public abstract sealed class Directory implements AutoCloseable
   public void sync() {
     throw new UnsupportedOperationException("a job's directory cannot be synced");
   }
+
+  /**
+   * Makes each sync at or below this directory use {@code view}, which shows the same files, and
+   * which this directory then closes. Local directories only.
+   */
+  public void setSyncView(Directory view) {
+    throw new UnsupportedOperationException("a job's directory cannot be synced");
+  }
+
+  /**
+   * Returns the paths of the caller's mount points below this directory, relative to it. It is
+   * empty without {@code /proc}, and for a launcher of 0.7.0.
+   */
+  public abstract List<String> listMountPoints();
 
   public abstract int getEffectiveUserId();
 

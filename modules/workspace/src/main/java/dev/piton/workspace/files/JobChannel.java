@@ -106,6 +106,7 @@ public final class JobChannel {
   private int pendingWeight;
   private boolean isWriting;
   private boolean canCompare;
+  private boolean canListMountPoints;
 
   /**
    * By handle: the path of a name below it. A handle is reused only once no failure can name it.
@@ -143,6 +144,15 @@ public final class JobChannel {
 
   boolean canCompare() {
     return canCompare;
+  }
+
+  /** Declares that the job has {@link JobOperation#LIST_MOUNT_POINTS}, which 0.7.0 lacks. */
+  public void setCanListMountPoints(boolean value) {
+    canListMountPoints = value;
+  }
+
+  boolean canListMountPoints() {
+    return canListMountPoints;
   }
 
   public OutputStream openStdout() {

@@ -39,7 +39,8 @@ enum JobOperation {
   LINK_FILE("link"),
   LIST_STATUSES("list"),
   COMPARE_DIRECTORY("list"),
-  MOVE_FILE("rename");
+  MOVE_FILE("rename"),
+  LIST_MOUNT_POINTS("list the mounts of");
 
   private static final List<JobOperation> ALL = List.of(values());
 

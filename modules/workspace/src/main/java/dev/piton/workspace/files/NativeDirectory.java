@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import dev.piton.model.Utf8;
+import dev.piton.workspace.files.Directory.RenameMode;
 import dev.piton.workspace.files.ExpectedChildren.Outcome;
 import dev.piton.workspace.files.SystemCalls.Call;
 import java.io.ByteArrayOutputStream;
@@ -15,6 +16,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A directory that this process has open. */
@@ -48,6 +50,8 @@ final class NativeDirectory extends Directory {
   private final SystemCalls calls;
   private int descriptor;
   private boolean wasListed;
+  private @Nullable Directory syncView;
+  private boolean isSyncView;
 
   private NativeDirectory(
       SystemCalls calls, @Nullable Directory parent, String name, int descriptor) {
@@ -342,6 +346,40 @@ final class NativeDirectory extends Directory {
   @Override
   public void sync() {
     checkResult("sync", "", calls.invoke(Call.FSYNC, descriptor, 0, 0, 0, 0));
+    runInSyncView(Directory::sync);
+  }
+
+  @Override
+  public void setSyncView(Directory view) {
+    syncView = view;
+    ((NativeDirectory) view).isSyncView = true;
+  }
+
+  /** Passes {@code action} this directory as the view of {@link #setSyncView} shows it, if any. */
+  void runInSyncView(Consumer<Directory> action) {
+    if (syncView != null) {
+      action.accept(syncView);
+    } else if (parent instanceof NativeDirectory nativeParent && !isSyncView) {
+      nativeParent.runInSyncView(view -> {
+        try (Directory child = view.findDirectory(ownName)) {
+          if (child != null) {
+            action.accept(child);
+          }
+        }
+      });
+    }
+  }
+
+  @Override
+  public List<String> listMountPoints() {
+    try (Directory process = openPath(calls, Path.of("/proc/self"));
+        Directory descriptors = process == null ? null : process.findDirectory("fd")) {
+      byte[] table = process == null ? null : Directories.findContent(process, "mountinfo");
+      return table == null || descriptors == null
+          ? List.of()
+          : MountTable.listMountPoints(
+              table, descriptors.readSymlink(Integer.toString(descriptor)));
+    }
   }
 
   @Override
@@ -351,6 +389,10 @@ final class NativeDirectory extends Directory {
 
   @Override
   public void close() {
+    if (syncView != null) {
+      syncView.close();
+      syncView = null;
+    }
     if (descriptor >= 0) {
       calls.invoke(Call.CLOSE, descriptor, 0, 0, 0, 0);
       descriptor = -1;

@@ -49,6 +49,11 @@ final class NativeFile extends OpenFile {
   @Override
   public void sync() {
     invoke("sync", Call.FSYNC, 0, 0, 0);
+    directory.runInSyncView(view -> {
+      try (OpenFile file = view.openFile(name)) {
+        file.sync();
+      }
+    });
   }
 
   @Override

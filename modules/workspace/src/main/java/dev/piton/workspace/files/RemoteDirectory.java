@@ -131,8 +131,17 @@ final class RemoteDirectory extends Directory {
   }
 
   @Override
+  public List<String> listMountPoints() {
+    return channel.canListMountPoints() ? readNames(JobOperation.LIST_MOUNT_POINTS) : List.of();
+  }
+
+  @Override
   public List<String> listNames() {
-    Reply reply = callChecked(JobOperation.LIST_NAMES, "");
+    return readNames(JobOperation.LIST_NAMES);
+  }
+
+  private List<String> readNames(JobOperation operation) {
+    Reply reply = callChecked(operation, "");
     ByteBuffer data = reply.wrapBytes();
     List<String> names = new ArrayList<>();
     while (data.hasRemaining()) {

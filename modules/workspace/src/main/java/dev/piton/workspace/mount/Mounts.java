@@ -12,6 +12,7 @@ import dev.piton.model.TreeValue;
 import dev.piton.workspace.checkout.CheckoutTarget;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.state.Base;
+import dev.piton.workspace.state.Layout;
 import dev.piton.workspace.state.LockedWorkspace;
 import dev.piton.workspace.state.WorkspaceException;
 import dev.piton.workspace.state.WorkspaceState;
@@ -26,7 +27,10 @@ import org.jspecify.annotations.Nullable;
 public final class Mounts {
   private Mounts() {}
 
-  /** On a failure nothing is mounted, and an absent target stays absent. */
+  /**
+   * On a failure an absent target stays absent, and nothing is mounted but a mount from before a
+   * reboot. Unless that one was reported, a repetition continues with its check.
+   */
   public static Base mountRevision(
       Repository repository,
       Revision revision,
@@ -46,6 +50,9 @@ public final class Mounts {
             .encode();
     String name = getName(target);
     try (Directory parent = target.createParent()) {
+      if (!target.wasAbsent() && isUnreportedMount(parent, name)) {
+        removeResumedMount(repository, parent, target, mounter);
+      }
       Base mountedBase = target.wasAbsent() ? null : findMountedBase(parent, name);
       if (mountedBase != null) {
         if (mountedBase.changeset().equals(announcedId)) {
@@ -70,6 +77,18 @@ public final class Mounts {
       }
     }
     return base;
+  }
+
+  private static boolean isUnreportedMount(Directory parent, String name) {
+    try (LockedWorkspace workspace = LockedWorkspace.lockChild(parent, name)) {
+      return workspace != null
+          && isMount(workspace)
+          && workspace.getMetadata().findStatus(Layout.UNREPORTED_MOUNT) != null;
+    }
+  }
+
+  private static boolean isMount(LockedWorkspace workspace) {
+    return workspace.getRoot().getStatus().isMountRoot() && workspace.isMount();
   }
 
   private static @Nullable Base findMountedBase(Directory parent, String name) {
@@ -99,6 +118,7 @@ public final class Mounts {
     try (LockedWorkspace workspace = lockMount(parent, target)) {
       String localData = LocalData.findLocalData(workspace, repository);
       if (localData != null) {
+        workspace.getMetadata().removeFile(Layout.UNREPORTED_MOUNT);
         throw new WorkspaceException(
             target.getPath()
                 + " has the mount from before the reboot again, because that has "
@@ -112,7 +132,7 @@ public final class Mounts {
   private static LockedWorkspace lockMount(@Nullable Directory parent, CheckoutTarget target) {
     LockedWorkspace workspace =
         parent == null ? null : LockedWorkspace.lockChild(parent, getName(target));
-    if (workspace != null && workspace.getRoot().getStatus().isMountRoot() && workspace.isMount()) {
+    if (workspace != null && isMount(workspace)) {
       return workspace;
     }
     if (workspace != null) {
@@ -121,17 +141,33 @@ public final class Mounts {
     throw new WorkspaceException(target.getPath() + " is not a mount");
   }
 
-  /** Leaves the directory empty. Unless {@code discardsLocalData}, that data is an error. */
+  /**
+   * Leaves the directory empty. Unless {@code discardsLocalData}, that data is an error. An empty
+   * directory is none, since an interrupted attempt may have removed the mount.
+   */
   public static void unmountDirectory(
       Repository repository, CheckoutTarget target, boolean discardsLocalData, Mounter mounter) {
     try (Directory parent = target.findParent();
-        LockedWorkspace workspace = lockMount(parent, target)) {
+        LockedWorkspace workspace =
+            isEmptyDirectory(parent, getName(target)) ? null : lockMount(parent, target)) {
+      if (workspace == null) {
+        return;
+      }
       String localData = discardsLocalData ? null : LocalData.findLocalData(workspace, repository);
       if (localData != null) {
         throw new WorkspaceException(
             target.getPath() + " has " + localData + "; --clean discards what it holds");
       }
       mounter.detachMount();
+    }
+  }
+
+  /** A mount's metadata is tested first, since its listing may need the server. */
+  private static boolean isEmptyDirectory(@Nullable Directory parent, String name) {
+    try (Directory directory = parent == null ? null : parent.findDirectory(name)) {
+      return directory != null
+          && directory.findStatus(Layout.METADATA) == null
+          && directory.listNames().isEmpty();
     }
   }
 

@@ -33,6 +33,12 @@ public final class Layout {
    */
   public static final String MOUNT = "mount";
 
+  /**
+   * Marks a mount from before a reboot, until a command has reported its local data. The mount
+   * helper saves such a mount again when its namespace ends.
+   */
+  public static final String UNREPORTED_MOUNT = "unreported-mount";
+
   /** Belongs to the file system when a workspace is a mount point. */
   private static final String LOST_AND_FOUND = "lost+found";
 

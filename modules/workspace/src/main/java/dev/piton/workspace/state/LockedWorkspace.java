@@ -15,6 +15,7 @@ import dev.piton.workspace.files.Directories;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.DirectoryAccess;
 import dev.piton.workspace.files.DirectoryCursor;
+import dev.piton.workspace.files.FileStatus;
 import dev.piton.workspace.files.MemoryCharge;
 import dev.piton.workspace.files.SystemCallException;
 import dev.piton.workspace.gitconfig.GitSettings;
@@ -207,6 +208,9 @@ public final class LockedWorkspace implements AutoCloseable {
   public boolean hasMetadata() {
     if (metadata == null) {
       metadata = root.findDirectory(Layout.METADATA);
+      if (metadata != null) {
+        attachSyncView(metadata);
+      }
     }
     return metadata != null;
   }
@@ -232,8 +236,17 @@ public final class LockedWorkspace implements AutoCloseable {
   public Directory getMetadata() {
     if (metadata == null) {
       metadata = root.ensureDirectory(Layout.METADATA);
+      attachSyncView(metadata);
     }
     return metadata;
+  }
+
+  private static void attachSyncView(Directory metadata) {
+    FileStatus status = metadata.canSync() ? metadata.findStatus(Layout.MOUNT) : null;
+    // In a copy of a mount, it is an ordinary directory.
+    if (status != null && status.isMountRoot()) {
+      metadata.setSyncView(metadata.openDirectory(Layout.MOUNT));
+    }
   }
 
   /** Finishes an interrupted in-place update first. Returns null if no checkout ever completed. */
@@ -261,11 +274,7 @@ public final class LockedWorkspace implements AutoCloseable {
   }
 
   public void writeState(WorkspaceState state) {
-    try (Directory view = getMetadata().findDirectory(Layout.MOUNT)) {
-      // In a copy of a mount, it is an ordinary directory.
-      boolean needsView = view != null && view.getStatus().isMountRoot();
-      Directories.replaceFile(getMetadata(), Layout.STATE, state.encode(), needsView ? view : null);
-    }
+    Directories.replaceFile(getMetadata(), Layout.STATE, state.encode());
   }
 
   public boolean hasSavedFiles() {

@@ -17,8 +17,10 @@ import dev.piton.workspace.files.FileStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -34,10 +36,14 @@ public final class MountedFiles {
    * An entry of the base, in a directory that has changed.
    *
    * @param status of what the mount has at the path
+   * @param holdsMountPoint whether it is above a mount point, which changes no directory's stamp
    */
-  public record Entry(RepositoryPath path, TreeValue value, @Nullable FileStatus status) {
+  public record Entry(
+      RepositoryPath path, TreeValue value, @Nullable FileStatus status, boolean holdsMountPoint) {
     public boolean isUnchanged() {
-      return status != null && MountStamp.matchesValue(status.changedNanos(), value);
+      return status != null
+          && !holdsMountPoint
+          && MountStamp.matchesValue(status.changedNanos(), value);
     }
   }
 
@@ -45,6 +51,7 @@ public final class MountedFiles {
   private record Part(RepositoryPath path, TreeId tree) {}
 
   private final Directory root;
+  private final Set<String> mountPointAncestors = new HashSet<>();
   private final Supplier<? extends ObjectSource> objects;
 
   // A command compares several times.
@@ -54,6 +61,11 @@ public final class MountedFiles {
   public MountedFiles(Directory root, Supplier<? extends ObjectSource> objects) {
     this.root = root;
     this.objects = objects;
+    for (String path : root.listMountPoints()) {
+      for (int end = path.lastIndexOf('/'); end > 0; end = path.lastIndexOf('/', end - 1)) {
+        mountPointAncestors.add(path.substring(0, end));
+      }
+    }
   }
 
   /**
@@ -99,7 +111,12 @@ public final class MountedFiles {
         case Tree.Entry(String name, TreeValue value) -> {
           RepositoryPath path = part.path().resolve(name);
           Directory parent = cursor.findParent(path);
-          Entry entry = new Entry(path, value, parent == null ? null : parent.findStatus(name));
+          Entry entry =
+              new Entry(
+                  path,
+                  value,
+                  parent == null ? null : parent.findStatus(name),
+                  mountPointAncestors.contains(path.toString()));
           if (!visitor.test(entry)) {
             return false;
           }
@@ -149,10 +166,15 @@ public final class MountedFiles {
 
   /** Precedes the report that {@code entry} is deleted, which a whole directory's must not get. */
   public static void checkIsFile(IndexEntry entry) {
-    if (entry.version().mode() == FileMode.SUBMODULE
-        && !entry.version().equals(FileVersion.SUBMODULE)) {
+    if (isWholeDirectory(entry)) {
       throw new WorkspaceException(
           "a directory was removed while the mount was scanned; run the command again");
     }
+  }
+
+  /** Returns whether {@code entry} stands for an unchanged directory of a mount. */
+  public static boolean isWholeDirectory(IndexEntry entry) {
+    return entry.version().mode() == FileMode.SUBMODULE
+        && !entry.version().equals(FileVersion.SUBMODULE);
   }
 }
