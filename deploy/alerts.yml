@@ -79,6 +79,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.node }} does not keep the bucket current."
+      - alert: PitonBucketDamage
+        expr: piton_bucket_damaged_segments > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The bucket's older log has {{ $value }} damaged or missing parts."
       - alert: PitonDamagedPack
         expr: piton_packs_damaged_files > 0
         labels: {severity: critical}

@@ -1,5 +1,6 @@
 package dev.piton.bucket;
 
+import java.nio.file.attribute.BasicFileAttributes;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.io.FileOperations;
@@ -91,10 +92,19 @@ public record DirectoryBucket(Path root) implements Bucket {
 
   private boolean visitDirectory(Path directory, Predicate<String> visitor) throws IOException {
     for (Path entry : FileOperations.listDirectory(directory).stream().sorted().toList()) {
-      if (!entry.getFileName().toString().startsWith(".")
-          && !(Files.isDirectory(entry)
-              ? visitDirectory(entry, visitor)
-              : visitor.test(root.relativize(entry).toString()))) {
+      if (entry.getFileName().toString().startsWith(".")) {
+        continue;
+      }
+      boolean isDirectory;
+      try { // Files.isDirectory would hide the keys of a directory after an I/O error.
+        isDirectory = Files.readAttributes(entry, BasicFileAttributes.class).isDirectory();
+      } catch (NoSuchFileException _) {
+        resolveKey(""); // The object was deleted, unless the root has gone.
+        continue;
+      }
+      if (!(isDirectory
+          ? visitDirectory(entry, visitor)
+          : visitor.test(root.relativize(entry).toString()))) {
         return false;
       }
     }

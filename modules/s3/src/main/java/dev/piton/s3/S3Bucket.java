@@ -1,5 +1,13 @@
 package dev.piton.s3;
 
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.ArrayList;
+import java.util.Objects;
+import java.util.concurrent.FutureTask;
+import org.jspecify.annotations.Nullable;
+import java.io.InterruptedIOException;
 import dev.piton.bucket.Bucket;
 import java.io.IOException;
 import java.io.InputStream;
@@ -14,6 +22,9 @@ import java.util.function.Predicate;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.core.ResponseInputStream;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Object;
 import software.amazon.awssdk.utils.Md5Utils;
@@ -58,18 +69,32 @@ final class S3Bucket implements Bucket {
   private void writeObject(String key, RequestBody body, long sizeBytes, String md5)
       throws IOException {
     Duration timeout = TIMEOUT.plusSeconds(sizeBytes / MIN_UPLOAD_BYTES_PER_SECOND);
-    runCall(
-        key,
-        () ->
-            client.putObject(
-                request ->
-                    request
-                        .bucket(name)
-                        .key(prefix + key)
-                        .contentMD5(md5)
-                        .overrideConfiguration(
-                            overrides -> overrides.apiCallAttemptTimeout(timeout)),
-                body));
+    // The timeout interrupts the writer, which ends a blocked write only on a virtual thread. Its
+    // close of a TLS socket waits for that write.
+    FutureTask<?> upload =
+        new FutureTask<>(() ->
+            runCall(
+                key,
+                () ->
+                    client.putObject(
+                        request ->
+                            request
+                                .bucket(name)
+                                .key(prefix + key)
+                                .contentMD5(md5)
+                                .overrideConfiguration(
+                                    overrides -> overrides.apiCallAttemptTimeout(timeout)),
+                        body)));
+    Thread.ofVirtual().name("piton-upload").start(upload);
+    try {
+      upload.get();
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof IOException failure ? failure : new IOException(e.getCause());
+    } catch (InterruptedException _) {
+      upload.cancel(true);
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("the upload of key=" + key + " was interrupted");
+    }
   }
 
   @Override
@@ -79,48 +104,100 @@ final class S3Bucket implements Bucket {
 
   @Override
   public InputStream openObject(String key) throws IOException {
-    return runCall(key, () -> client.getObject(request -> request.bucket(name).key(prefix + key)));
+    return openDownload(key, null);
   }
 
   @Override
   public byte[] readRange(String key, long offset, int length) throws IOException {
-    String range = "bytes=" + offset + "-" + (offset + length - 1);
-    try (InputStream input =
-        runCall(
-            key,
-            () ->
-                client.getObject(request -> request.bucket(name).key(prefix + key).range(range)))) {
+    try (InputStream input = openDownload(key, "bytes=" + offset + "-" + (offset + length - 1))) {
       return input.readNBytes(length);
     }
   }
 
-  @Override
-  public OptionalLong findSize(String key) throws IOException {
-    try {
-      return OptionalLong.of(
-          runCall(key, () -> client.headObject(request -> request.bucket(name).key(prefix + key)))
-              .contentLength());
-    } catch (NoSuchFileException _) {
-      return OptionalLong.empty();
+  /** The JDK takes a connection that closes inside the headers for a response without a body. */
+  private InputStream openDownload(String key, @Nullable String range) throws IOException {
+    ResponseInputStream<GetObjectResponse> input =
+        runCall(
+            key,
+            () -> client.getObject(request -> request.bucket(name).key(prefix + key).range(range)));
+    GetObjectResponse response = input.response();
+    if (response.contentLength() == null
+        && response.sdkHttpResponse().firstMatchingHeader("Transfer-Encoding").isEmpty()) {
+      input.abort();
+      throw createIncompleteError("key=" + key);
     }
+    return input;
   }
 
   @Override
+  public OptionalLong findSize(String key) throws IOException {
+    Long sizeBytes;
+    try {
+      sizeBytes =
+          runCall(key, () -> client.headObject(request -> request.bucket(name).key(prefix + key)))
+              .contentLength();
+    } catch (NoSuchFileException _) {
+      return OptionalLong.empty();
+    }
+    if (sizeBytes == null) {
+      throw createIncompleteError("key=" + key);
+    }
+    return OptionalLong.of(sizeBytes);
+  }
+
+  /** Some servers, such as S3's directory buckets, list in another order. */
+  @Override
   public void visitKeys(String directory, Predicate<String> visitor) throws IOException {
-    runCall(
-        directory,
-        () -> {
-          for (S3Object object :
-              client
-                  .listObjectsV2Paginator(
-                      request -> request.bucket(name).prefix(prefix + directory + "/"))
-                  .contents()) {
-            if (!visitor.test(object.key().substring(prefix.length()))) {
-              break;
-            }
-          }
-          return directory;
-        });
+    String keyPrefix = prefix + directory + "/";
+    String lastKey = "";
+    String token = null;
+    do {
+      Page page = readPage(keyPrefix, token);
+      List<String> keys = new ArrayList<>(page.keys());
+      token = page.nextToken();
+      if (!keys.equals(keys.stream().sorted().toList())) {
+        while (token != null) {
+          page = readPage(keyPrefix, token);
+          keys.addAll(page.keys());
+          token = page.nextToken();
+        }
+        Collections.sort(keys);
+      }
+      for (String key : keys) {
+        if (key.compareTo(lastKey) < 0) {
+          throw new IOException(description + " lists key=" + key + " after key=" + lastKey);
+        }
+        lastKey = key;
+        if (!visitor.test(key.substring(prefix.length()))) {
+          return;
+        }
+      }
+    } while (token != null);
+  }
+
+  private record Page(List<String> keys, @Nullable String nextToken) {}
+
+  /** The SDK takes an empty body, or any other XML document, for a last page without keys. */
+  private Page readPage(String keyPrefix, @Nullable String token) throws IOException {
+    ListObjectsV2Response page =
+        runCall(
+            keyPrefix,
+            () ->
+                client.listObjectsV2(
+                    request -> request.bucket(name).prefix(keyPrefix).continuationToken(token)));
+    List<String> keys = page.contents().stream().map(S3Object::key).toList();
+    String nextToken = Objects.requireNonNullElse(page.nextContinuationToken(), "");
+    if (page.isTruncated() == null
+        || (page.isTruncated() && (nextToken.isEmpty() || nextToken.equals(token)))
+        || (page.prefix() != null && !page.prefix().equals(keyPrefix))
+        || keys.stream().anyMatch(key -> key == null || !key.startsWith(keyPrefix))) {
+      throw createIncompleteError("the listing of prefix=" + keyPrefix);
+    }
+    return new Page(keys, page.isTruncated() ? nextToken : null);
+  }
+
+  private IOException createIncompleteError(String subject) {
+    return new IOException(description + " sent an incomplete response for " + subject);
   }
 
   private <T> T runCall(String key, Call<T> call) throws IOException {

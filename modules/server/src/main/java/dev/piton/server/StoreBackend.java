@@ -212,7 +212,11 @@ final class StoreBackend implements Backend {
     meters.addGauge(
         "bucket.lag.seconds",
         "On a leader with a bucket, the time whose writes a restore from it may lack",
-        () -> store.findArchiver().map(archiver -> archiver.getLag().toMillis() / 1e3).orElse(0.0));
+        () -> store.findArchiver().map(Archiver::getLagSeconds).orElse(0.0));
+    meters.addGauge(
+        "bucket.damaged.segments",
+        "The damaged or missing parts of the bucket's older log",
+        () -> store.findArchiver().map(Archiver::getDamagedSegmentCount).orElse(0));
     meters.addGauge(
         "bucket.unreachable",
         "1 if the store's last check of its bucket failed",

@@ -113,8 +113,7 @@ final class PackScrubber implements AutoCloseable {
     int count = 0;
     for (SealedFile file : files) {
       try {
-        new BucketFiles(bucket.opener().openBucket())
-            .downloadFile(file, OutputStream.nullOutputStream());
+        new BucketFiles(bucket.openForBackground()).verifyFile(file);
       } catch (CorruptDataException e) {
         LOGGER.error("the scrub found damage: {}", e.getMessage());
         damagedEvictedCount = Math.max(damagedEvictedCount, ++count);

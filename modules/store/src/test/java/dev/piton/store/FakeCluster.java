@@ -1,5 +1,6 @@
 package dev.piton.store;
 
+import java.util.Collections;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.consensus.CommittedEntry;
@@ -63,6 +64,19 @@ final class FakeCluster implements AutoCloseable {
 
   FakeCluster(Path directory, int storeCount, long diskReserveBytes, @Nullable BucketOptions bucket)
       throws IOException {
+    this(directory, storeCount, diskReserveBytes, bucket, 0);
+  }
+
+  /** The stores' directories have a state at {@code restoredIndex}. */
+  FakeCluster(
+      Path directory,
+      int storeCount,
+      long diskReserveBytes,
+      @Nullable BucketOptions bucket,
+      long restoredIndex)
+      throws IOException {
+    committedEntries.addAll(Collections.nCopies((int) restoredIndex, new byte[0]));
+    droppedEntryCount = restoredIndex;
     this.bucket = bucket;
     this.directory = directory;
     this.diskReserveBytes = diskReserveBytes;

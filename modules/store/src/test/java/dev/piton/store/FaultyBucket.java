@@ -1,8 +1,15 @@
 package dev.piton.store;
 
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.io.ByteArrayInputStream;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.ConcurrentHashMap;
 import dev.piton.bucket.Bucket;
 import dev.piton.bucket.DirectoryBucket;
 import java.io.IOException;
+import java.io.SequenceInputStream;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,7 +22,27 @@ import java.util.function.Predicate;
  * effect.
  */
 final class FaultyBucket implements Bucket {
-  private final DirectoryBucket directory;
+  /** What happens to one request. */
+  enum Fault {
+    FAIL,
+    /** A download or a listing fails after its first half. */
+    CUT,
+    /** A download has no bytes, a listing no keys, and a lookup no result. */
+    EMPTY
+  }
+
+  final DirectoryBucket directory;
+
+  /** Reads of these keys fail until they are written again. */
+  final Set<String> unreadableKeys = ConcurrentHashMap.newKeySet();
+
+  /** Writes fail for the keys that contain it. */
+  volatile @Nullable String refusedKeyPart;
+
+  final AtomicInteger refusalCount = new AtomicInteger();
+  private final AtomicInteger requestCount = new AtomicInteger();
+  private volatile Fault fault = Fault.FAIL;
+  private volatile int faultyRequestIndex = -1;
   private final Random random = new Random(1);
   volatile boolean isDown;
   volatile int failurePercent;
@@ -38,16 +65,49 @@ final class FaultyBucket implements Bucket {
     }
   }
 
+  /** Applies {@code newFault} to the request at {@code requestIndex}, counted from now. */
+  void injectFault(Fault newFault, int requestIndex) {
+    fault = newFault;
+    requestCount.set(0);
+    faultyRequestIndex = requestIndex;
+  }
+
+  int getRequestCount() {
+    return requestCount.get();
+  }
+
+  /** Returns the request's fault, unless that is FAIL. */
+  private @Nullable Fault startRequest(String key) throws IOException {
+    boolean isFaulty = requestCount.getAndIncrement() == faultyRequestIndex;
+    if ((isFaulty && fault == Fault.FAIL) || unreadableKeys.contains(key)) {
+      throw new IOException("an injected failure");
+    }
+    return isFaulty ? fault : null;
+  }
+
+  private void startWrite(String key) throws IOException {
+    String part = refusedKeyPart;
+    if (part != null && key.contains(part)) {
+      refusalCount.incrementAndGet();
+      throw new IOException("the bucket is full");
+    }
+    startRequest("");
+  }
+
   @Override
   public void writeBytes(String key, byte[] content) throws IOException {
+    startWrite(key);
     failAtRandom();
     getTarget().writeBytes(key, content);
+    unreadableKeys.remove(key);
     failAtRandom();
   }
 
   @Override
   public void writeFile(String key, Path file) throws IOException {
+    startWrite(key);
     getTarget().writeFile(key, file);
+    unreadableKeys.remove(key);
   }
 
   @Override
@@ -58,22 +118,40 @@ final class FaultyBucket implements Bucket {
 
   @Override
   public InputStream openObject(String key) throws IOException {
-    return getTarget().openObject(key);
+    Fault current = startRequest(key);
+    if (current == null) {
+      return getTarget().openObject(key);
+    } else if (current == Fault.EMPTY) {
+      return InputStream.nullInputStream();
+    }
+    byte[] content = getTarget().readBytes(key);
+    InputStream closed = InputStream.nullInputStream();
+    closed.close();
+    return new SequenceInputStream(new ByteArrayInputStream(content, 0, content.length / 2), closed);
   }
 
   @Override
   public byte[] readRange(String key, long offset, int length) throws IOException {
     rangeReadListener.run();
+    startRequest(key);
     return getTarget().readRange(key, offset, length);
   }
 
   @Override
   public OptionalLong findSize(String key) throws IOException {
-    return getTarget().findSize(key);
+    return startRequest(key) == Fault.EMPTY ? OptionalLong.empty() : getTarget().findSize(key);
   }
 
   @Override
   public void visitKeys(String prefix, Predicate<String> visitor) throws IOException {
-    getTarget().visitKeys(prefix, visitor);
+    Fault current = startRequest("");
+    if (current == null) {
+      getTarget().visitKeys(prefix, visitor);
+    } else if (current == Fault.CUT) {
+      List<String> keys = getTarget().listKeys(prefix);
+      if (keys.subList(0, keys.size() / 2).stream().allMatch(visitor)) {
+        throw new IOException("an injected failure");
+      }
+    }
   }
 }

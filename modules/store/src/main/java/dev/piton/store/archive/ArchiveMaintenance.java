@@ -1,5 +1,7 @@
 package dev.piton.store.archive;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import dev.piton.api.Deadline;
 import dev.piton.api.Policy;
 import dev.piton.io.FileOperations;
@@ -23,7 +25,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The slow work on the bucket during one leadership: checkpoints, the scrub and pruning. A new
- * checkpoint is also the repair of any damage. Not thread-safe.
+ * checkpoint also repairs the damage that the leader's log cannot. Not thread-safe.
  */
 final class ArchiveMaintenance {
   private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveMaintenance.class);
@@ -37,7 +39,12 @@ final class ArchiveMaintenance {
   private final LogClient logClient;
   private final Path workDirectory;
   private final ArchiveScrubber scrubber;
+  private final OldLogScrubber oldLogScrubber;
   private final @Nullable ArchivePruner pruner;
+
+  /** The index of each upload since the last checkpoint, which a later attempt does not repeat. */
+  private final Map<SealedFile, Long> newUploadIndexes = new ConcurrentHashMap<>();
+
   private Deadline nextScrub = Deadline.after(Duration.ZERO);
 
   ArchiveMaintenance(
@@ -53,7 +60,8 @@ final class ArchiveMaintenance {
     this.machine = machine;
     this.logClient = logClient;
     this.workDirectory = workDirectory;
-    this.scrubber = new ArchiveScrubber(uploader);
+    this.oldLogScrubber = new OldLogScrubber(uploader, retention != null);
+    this.scrubber = new ArchiveScrubber(uploader, oldLogScrubber::scheduleIndex);
     this.pruner = retention == null ? null : new ArchivePruner(history, scrubber, retention);
   }
 
@@ -61,16 +69,29 @@ final class ArchiveMaintenance {
     return uploader;
   }
 
+  /** Thread-safe. */
+  int getDamagedSegmentCount() {
+    return oldLogScrubber.getDamageCount();
+  }
+
   void runDueWork(boolean isScrubRequested) throws IOException {
     if (isScrubRequested) {
       nextScrub = Deadline.after(Duration.ZERO);
     }
     try {
-      if (uploader.isCheckpointDue()) {
-        uploader.recordCheckpoint(uploadCheckpoint());
-        scrubber.clearDamage();
-      } else if (nextScrub.isExpired()) {
-        scrubAndPrune();
+      try {
+        if (!uploader.hasBegun()) {
+          pruneHistory(uploader::hasBegun);
+        } else if (uploader.isCheckpointDue()) {
+          uploader.recordCheckpoint(uploadCheckpoint());
+          newUploadIndexes.clear();
+          scrubber.clearDamage();
+        } else if (nextScrub.isExpired()) {
+          scrubAndPrune();
+        }
+      } catch (IOException | UncheckedIOException e) {
+        pruneHistory(() -> false); // The bucket may be full, and pruning needs no write.
+        throw e;
       }
     } catch (UncheckedIOException e) {
       throw e.getCause();
@@ -80,7 +101,6 @@ final class ArchiveMaintenance {
   private void scrubAndPrune() throws IOException {
     boolean isIntact;
     try {
-      repairPolicy();
       isIntact = scrubber.runPass();
     } catch (CorruptDataException e) {
       LOGGER.error(
@@ -90,23 +110,36 @@ final class ArchiveMaintenance {
       nextScrub = Deadline.after(Duration.ofSeconds(10)); // There may be more.
       return;
     }
+    repairPolicies();
+    if (isIntact) {
+      pruneHistory(uploader::isCheckpointDue);
+      oldLogScrubber.runPass(Deadline.after(ArchiveScrubber.MAX_READ_DURATION));
+    }
     nextScrub = Deadline.after(SCRUB_INTERVAL);
+  }
+
+  private void pruneHistory(BooleanSupplier isPreempted) throws IOException {
     Instant now = logClient.findMajorityTime().orElse(null);
-    if (isIntact && pruner != null && now != null) {
-      pruner.pruneHistory(now, uploader::isCheckpointDue);
+    if (pruner != null && now != null) {
+      pruner.pruneHistory(now, isPreempted);
     }
   }
 
-  private void repairPolicy() throws IOException {
-    Policy policy = storage.getPolicies().readPolicy();
-    long archivedVersion;
-    try {
-      archivedVersion = history.readLastPolicy().version();
-    } catch (CorruptDataException _) {
-      archivedVersion = 0;
+  /** A restore also reads the policies of the other histories. */
+  private void repairPolicies() throws IOException {
+    repairPolicy(history, storage.getPolicies().readPolicy());
+    for (ArchivedHistory other : HistoryChoice.listOtherHistories(history)) {
+      try {
+        repairPolicy(other, other.readLastPolicy());
+      } catch (CorruptDataException e) {
+        LOGGER.error("the scrub found damage that fails every restore: {}", e.getMessage());
+      }
     }
-    if (archivedVersion < policy.version()) {
-      history.writePolicy(policy);
+  }
+
+  private static void repairPolicy(ArchivedHistory owner, Policy policy) throws IOException {
+    if (policy.version() > 0 && !owner.hasPolicy(policy.version())) {
+      owner.writePolicy(policy);
     }
   }
 
@@ -145,11 +178,13 @@ final class ArchiveMaintenance {
                             known != null ? known : SealedFile.describeFile(path, _ -> {});
                         return uploadFile(
                             new ArchivedHistory.ArchivedFile(
-                                file, uploadIndexes.getOrDefault(file, state.appliedIndex())),
+                                file,
+                                newUploadIndexes.getOrDefault(
+                                    file, uploadIndexes.getOrDefault(file, state.appliedIndex()))),
                             state.appliedIndex());
                       })
                   .toList());
-      history.writeCheckpoint(checkpoint);
+      history.writeCheckpoint(checkpoint, state.tip().changeset());
       LOGGER.info("uploaded a checkpoint of sequence={} to the bucket", checkpoint.sequence());
       return checkpoint;
     } finally {
@@ -167,6 +202,7 @@ final class ArchiveMaintenance {
     }
     var uploaded = new ArchivedHistory.ArchivedFile(candidate.file(), index);
     history.locateFile(uploaded).uploadFile(uploaded.file(), workDirectory);
+    newUploadIndexes.put(uploaded.file(), index);
     return uploaded;
   }
 }

@@ -73,7 +73,12 @@ final class ArchivePruner {
             damagedIndexes.add(checkpoint.index());
             continue;
           }
-          deleteObjects(checkpointKeys.subList(position + 1, checkpointKeys.size()));
+          List<String> expiredKeys = checkpointKeys.subList(position + 1, checkpointKeys.size());
+          deleteObjects(
+              expiredKeys.stream()
+                  .map(key -> history.formatTipKey(ArchivedHistory.parseNumber(key)))
+                  .toList());
+          deleteObjects(expiredKeys);
           String firstExpiredKey = history.formatUploadPrefix(checkpoint.index() - 1);
           deleteObjects(
               history.listUploadKeys().stream()
@@ -97,7 +102,7 @@ final class ArchivePruner {
         return false;
       }
       if (!item.isPack() || !scrubber.isIntact(item)) {
-        history.locateFile(item).downloadFile(item.file(), OutputStream.nullOutputStream());
+        history.locateFile(item).verifyFile(item.file());
       }
     }
     return true;

@@ -1,5 +1,6 @@
 package dev.piton.store.archive;
 
+import java.util.function.LongConsumer;
 import dev.piton.api.Deadline;
 import dev.piton.model.CorruptDataException;
 import dev.piton.model.Decoder;
@@ -17,22 +18,26 @@ import java.util.stream.Collectors;
 /**
  * Checks, during one leadership, the objects that a restore of everything would read: the last
  * checkpoint, and the log after it. Each pass lists all of them, and reads those that it has not
- * read within a week. Not thread-safe.
+ * read within a week. It replaces a segment whose entries the leader's log still has. Not
+ * thread-safe.
  */
 final class ArchiveScrubber {
   private static final Duration CONTENT_INTERVAL = Duration.ofDays(7);
 
   /** Bounds the time for which a pass delays a checkpoint. */
-  private static final Duration MAX_READ_DURATION = Duration.ofMinutes(1);
+  static final Duration MAX_READ_DURATION = Duration.ofMinutes(1);
 
   private final LogUploader uploader;
   private final ArchivedHistory history;
+  private final LongConsumer lossListener;
   private final Set<String> intactKeys = new HashSet<>();
   private final Set<String> damagedKeys = new HashSet<>();
   private long intactLogIndex;
   private Deadline nextContentCheck = Deadline.after(CONTENT_INTERVAL);
 
-  ArchiveScrubber(LogUploader uploader) {
+  /** {@code lossListener} gets the index of each lost entry that it finds. */
+  ArchiveScrubber(LogUploader uploader, LongConsumer lossListener) {
+    this.lossListener = lossListener;
     this.uploader = uploader;
     this.history = uploader.getHistory();
   }
@@ -66,16 +71,17 @@ final class ArchiveScrubber {
     long uploadedIndex = uploader.getLastIndex();
     ArchivedHistory.Chain chain = history.listChain(checkpoint.index());
     uploader.recordSegmentCount(chain.segments().size());
-    Decoder.check(
-        chain.lastIndex() >= uploadedIndex,
-        "the bucket lacks the log entry with index=" + (chain.lastIndex() + 1));
-    try {
-      Deadline deadline = Deadline.after(MAX_READ_DURATION);
-      checkPresence(checkpoint);
-      return readSegments(chain, deadline) && readFiles(checkpoint, deadline);
-    } catch (NoSuchFileException e) {
-      throw new CorruptDataException("the bucket lacks " + e.getMessage(), e);
+    if (chain.lastIndex() < uploadedIndex) {
+      if (!uploader.repairEntries(chain.lastIndex(), uploadedIndex)) {
+        lossListener.accept(chain.lastIndex() + 1);
+        throw new CorruptDataException(
+            "the bucket lacks the log entry with index=" + (chain.lastIndex() + 1));
+      }
+      chain = history.listChain(checkpoint.index());
     }
+    Deadline deadline = Deadline.after(MAX_READ_DURATION);
+    checkPresence(checkpoint);
+    return readSegments(chain, deadline) && readFiles(checkpoint, deadline);
   }
 
   private void checkPresence(ArchivedHistory.Checkpoint checkpoint) throws IOException {
@@ -87,7 +93,7 @@ final class ArchiveScrubber {
       history.listUploadKeys().forEach(expectedKeys::remove);
       history.bucket().listKeys(BucketFiles.PACKS_DIRECTORY).forEach(expectedKeys::remove);
       if (!expectedKeys.isEmpty()) {
-        throw new NoSuchFileException("key=" + expectedKeys.iterator().next());
+        throw new CorruptDataException("the bucket lacks key=" + expectedKeys.iterator().next());
       }
     }
   }
@@ -98,7 +104,15 @@ final class ArchiveScrubber {
         if (deadline.isExpired()) {
           return false;
         }
-        history.readSegment(segment);
+        try {
+          history.readSegment(segment);
+        } catch (CorruptDataException e) {
+          if (!uploader.repairSegment(segment)) {
+            lossListener.accept(segment.lastIndex());
+            throw e;
+          }
+          history.readSegment(segment);
+        }
         intactLogIndex = segment.lastIndex();
       }
     }
@@ -116,7 +130,7 @@ final class ArchiveScrubber {
           return false;
         }
         try {
-          history.locateFile(item).downloadFile(item.file(), OutputStream.nullOutputStream());
+          history.locateFile(item).verifyFile(item.file());
         } catch (CorruptDataException e) {
           damagedKeys.add(key);
           throw e;

@@ -1,5 +1,10 @@
 package dev.piton.store.archive;
 
+import dev.piton.model.Changeset;
+import java.util.Collections;
+import dev.piton.bucket.UnreadableObjectException;
+import java.nio.file.NoSuchFileException;
+import dev.piton.model.ChangesetId;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.HistoryId;
@@ -28,11 +33,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The keys and values of one history. Numbers in keys are complemented, so that a listing starts
- * with the newest. Damaged values throw {@link CorruptDataException}.
+ * with the newest. Damaged, unreadable and missing values throw {@link CorruptDataException}.
+ *
+ * <p>After the stores have lost entries that the bucket has, they continue in the next <em>fork</em>
+ * of the history, which shares no key with the earlier one and replaces it.
  */
 record ArchivedHistory(Bucket bucket, String name) {
   private static final int VERSION = 1;
   private static final String NAMES_DIRECTORY = "histories";
+  private static final Pattern NAME =
+      Pattern.compile("([\\w-]+?)(?:--fork([1-9][0-9]{0,8}))?-(\\p{XDigit}{32})");
+  private static final int DIRECTORY_INDEX_BITS = 16;
   private static final Pattern SEGMENT_KEY =
       Pattern.compile(".*/log/(\\p{XDigit}{12})/(\\p{XDigit}{4})-([0-9]{1,18})-([0-9]{1,18})");
 
@@ -69,6 +80,16 @@ record ArchivedHistory(Bucket bucket, String name) {
     static final Checkpoint EMPTY = new Checkpoint(0, 0, 0, 0, List.of());
   }
 
+  /** What a leader had uploaded at some time. A restore needs no listing to read this bound. */
+  record Head(long lastIndex, long policyVersion) {
+    static final Head NONE = new Head(0, 0);
+  }
+
+  /** The last land that a fork shares with the one before it, and the index of its log entry. */
+  record ForkPoint(long index, long sequence, ChangesetId changeset) {
+    static final ForkPoint NONE = new ForkPoint(0, 0, Changeset.GENESIS_ID);
+  }
+
   static ArchivedHistory of(Bucket bucket, String epoch, HistoryId id) {
     return new ArchivedHistory(bucket, epoch + "-" + id);
   }
@@ -76,16 +97,93 @@ record ArchivedHistory(Bucket bucket, String name) {
   static List<ArchivedHistory> listHistories(Bucket bucket) throws IOException {
     return bucket.listKeys(NAMES_DIRECTORY).stream()
         .map(key -> new ArchivedHistory(bucket, key.substring(NAMES_DIRECTORY.length() + 1)))
-        .filter(history -> history.name.matches("[\\w-]+-\\p{XDigit}{32}"))
+        .filter(history -> NAME.matcher(history.name).matches())
         .toList();
   }
 
+  private Matcher parseName() {
+    Matcher match = NAME.matcher(name);
+    Decoder.check(match.matches(), "history=" + name + " has an invalid name");
+    return match;
+  }
+
   String getEpoch() {
-    return name.substring(0, name.lastIndexOf('-'));
+    return parseName().group(1);
   }
 
   HistoryId getId() {
-    return requireNonNull(HistoryId.tryParse(name.substring(name.lastIndexOf('-') + 1)));
+    return requireNonNull(HistoryId.tryParse(parseName().group(3)));
+  }
+
+  int getForkNumber() {
+    String digits = parseName().group(2);
+    return digits == null ? 0 : Integer.parseInt(digits);
+  }
+
+  ArchivedHistory withForkNumber(int number) {
+    return of(bucket, getEpoch() + (number == 0 ? "" : "--fork" + number), getId());
+  }
+
+  boolean isLaterForkOf(ArchivedHistory other) {
+    return getForkNumber() > other.getForkNumber()
+        && withForkNumber(other.getForkNumber()).name.equals(other.name);
+  }
+
+  /** Returns the last fork of this history that has a name in the bucket, or else this one. */
+  ArchivedHistory findLastFork() throws IOException {
+    return listHistories(bucket).stream()
+        .filter(other -> other.isLaterForkOf(this))
+        .max(Comparator.comparingInt(ArchivedHistory::getForkNumber))
+        .orElse(this);
+  }
+
+  /** Returns false once its directory has been deleted. */
+  boolean hasObjects() throws IOException {
+    for (String directory : List.of("/log", "/checkpoints", "/policies", "/fork")) {
+      if (bucket.findFirstKey(name + directory).isPresent()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void writeHead(Head head) throws IOException {
+    writeValue(
+        name + "/head",
+        output -> output.writeVarint(head.lastIndex()).writeVarint(head.policyVersion()));
+  }
+
+  Head readHead() throws IOException {
+    return findValue(name + "/head", input -> new Head(input.readVarint(), input.readVarint()))
+        .orElse(Head.NONE);
+  }
+
+  void writeForkPoint(ForkPoint point) throws IOException {
+    writeValue(
+        name + "/fork/point",
+        output -> output.writeVarint(point.index()).writeVarint(point.sequence()).writeDigest(point.changeset().digest()));
+  }
+
+  ForkPoint readForkPoint() throws IOException {
+    return findValue(
+            name + "/fork/point", input -> new ForkPoint(input.readVarint(), input.readVarint(), input.readChangesetId()))
+        .orElse(ForkPoint.NONE);
+  }
+
+  /** {@code source} is the history whose backup began this one. */
+  void writeSource(HistoryId source) throws IOException {
+    writeValue(name + "/source", source::writeTo);
+  }
+
+  /** Returns nothing if a release before 0.8.0 restored it, and NONE if the value is damaged. */
+  Optional<HistoryId> findSource() throws IOException {
+    try {
+      return Optional.of(readValue(name + "/source", HistoryId::readFrom));
+    } catch (CorruptDataException e) {
+      return e.getCause() instanceof NoSuchFileException
+          ? Optional.empty()
+          : Optional.of(HistoryId.NONE);
+    }
   }
 
   void writeName() throws IOException {
@@ -93,7 +191,11 @@ record ArchivedHistory(Bucket bucket, String name) {
   }
 
   boolean hasName() throws IOException {
-    return bucket.findSize(NAMES_DIRECTORY + "/" + name).isPresent();
+    try {
+      return bucket.findSize(NAMES_DIRECTORY + "/" + name).isPresent();
+    } catch (UnreadableObjectException _) {
+      return false;
+    }
   }
 
   void writeSegment(Segment segment, List<CommittedEntry> entries) throws IOException {
@@ -114,8 +216,25 @@ record ArchivedHistory(Bucket bucket, String name) {
 
   /** Passes on the segments by descending last index, while {@code visitor} accepts them. */
   void visitSegments(Predicate<Segment> visitor) throws IOException {
+    visitSegments(name + "/log", visitor);
+  }
+
+  /** Returns the number of the directory that has the segments which end at {@code index}. */
+  static long getLogDirectory(long index) {
+    return index >> DIRECTORY_INDEX_BITS;
+  }
+
+  List<Segment> listSegments(long directory) throws IOException {
+    List<Segment> segments = new ArrayList<>();
+    visitSegments(
+        name + "/log/" + formatDescending(directory << DIRECTORY_INDEX_BITS).substring(0, 12),
+        segments::add);
+    return segments;
+  }
+
+  private void visitSegments(String directory, Predicate<Segment> visitor) throws IOException {
     bucket.visitKeys(
-        name + "/log",
+        directory,
         key -> {
           Matcher match = SEGMENT_KEY.matcher(key);
           return !match.matches()
@@ -148,13 +267,20 @@ record ArchivedHistory(Bucket bucket, String name) {
     return new Chain(segments, lastIndex, null);
   }
 
-  /** Of those that end last, it returns the one of the latest run. */
-  Optional<Segment> findLastSegment() throws IOException {
-    List<Segment> segments = new ArrayList<>();
-    visitSegments(segment ->
-        (segments.isEmpty() || segment.lastIndex() == segments.getFirst().lastIndex())
-            && segments.add(segment));
-    return segments.stream().max(Comparator.comparingLong(Segment::runIndex));
+  /** Returns the last index that a segment or a checkpoint has, or that the head names. */
+  long readLastIndex() throws IOException {
+    List<Long> indexes = new ArrayList<>(List.of(readHead().lastIndex()));
+    visitSegments(segment -> !indexes.add(segment.lastIndex()));
+    bucket.findFirstKey(name + "/checkpoints").ifPresent(key -> indexes.add(parseNumber(key)));
+    return Collections.max(indexes);
+  }
+
+  /** Returns the index of a checkpoint's key, or the version of a policy's. */
+  static long parseNumber(String key) {
+    String digits = key.substring(key.lastIndexOf('/') + 1);
+    return digits.matches("\\p{XDigit}{16}(-copy)?")
+        ? ~HexFormat.fromHexDigitsToLong(digits, 0, 16)
+        : 0;
   }
 
   /** The slash bounds the size of a directory. */
@@ -172,7 +298,8 @@ record ArchivedHistory(Bucket bucket, String name) {
   }
 
   /** The bucket must have its files. */
-  void writeCheckpoint(Checkpoint checkpoint) throws IOException {
+  void writeCheckpoint(Checkpoint checkpoint, ChangesetId tip) throws IOException {
+    writeValue(formatTipKey(checkpoint.index()), output -> output.writeDigest(tip.digest()));
     writeValue(
         formatKey(checkpoint),
         output ->
@@ -185,6 +312,17 @@ record ArchivedHistory(Bucket bucket, String name) {
                     checkpoint.files(),
                     (item, encoder) ->
                         item.file().writeTo(encoder.writeVarint(item.uploadIndex()))));
+  }
+
+  /** Returns nothing for a checkpoint of 0.7.0. */
+  Optional<ChangesetId> findCheckpointTip(Checkpoint checkpoint) throws IOException {
+    return checkpoint.files().isEmpty()
+        ? Optional.empty()
+        : findValue(formatTipKey(checkpoint.index()), Decoder::readChangesetId);
+  }
+
+  String formatTipKey(long checkpointIndex) {
+    return name + "/tips/" + formatDescending(checkpointIndex);
   }
 
   String formatKey(Checkpoint checkpoint) {
@@ -243,18 +381,53 @@ record ArchivedHistory(Bucket bucket, String name) {
     return Checkpoint.EMPTY;
   }
 
-  /** A restore to an earlier sequence must not undo a revocation or a redaction. */
+  /**
+   * A restore to an earlier sequence must not undo a revocation or a redaction. The policy has two
+   * copies, since no leader writes it again once its history is abandoned.
+   */
   void writePolicy(Policy policy) throws IOException {
-    writeValue(
-        name + "/policies/" + formatDescending(policy.version()),
-        output -> output.writeBytes(Policy.CODEC.encode(policy)));
+    for (String key : listPolicyKeys(policy.version())) {
+      writeValue(key, output -> output.writeBytes(Policy.CODEC.encode(policy)));
+    }
+  }
+
+  private List<String> listPolicyKeys(long version) {
+    String key = name + "/policies/" + formatDescending(version);
+    return List.of(key, key + "-copy");
+  }
+
+  long readLastPolicyVersion() throws IOException {
+    long headVersion = readHead().policyVersion();
+    return Math.max(
+        headVersion,
+        bucket.findFirstKey(name + "/policies").map(ArchivedHistory::parseNumber).orElse(0L));
   }
 
   Policy readLastPolicy() throws IOException {
-    Optional<String> key = bucket.findFirstKey(name + "/policies");
-    return key.isEmpty()
-        ? Policy.EMPTY
-        : readValue(key.get(), input -> Policy.CODEC.decode(input.readBytes()));
+    long version = readLastPolicyVersion();
+    if (version == 0) {
+      return Policy.EMPTY;
+    }
+    List<String> keys = listPolicyKeys(version);
+    try {
+      return readValue(keys.getFirst(), ArchivedHistory::decodePolicy);
+    } catch (CorruptDataException e) {
+      return findValue(keys.getLast(), ArchivedHistory::decodePolicy).orElseThrow(() -> e);
+    }
+  }
+
+  /** Returns whether both copies are intact. */
+  boolean hasPolicy(long version) throws IOException {
+    for (String key : listPolicyKeys(version)) {
+      if (findValue(key, ArchivedHistory::decodePolicy).isEmpty()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static Policy decodePolicy(Decoder input) {
+    return Policy.CODEC.decode(input.readBytes());
   }
 
   private static String formatDescending(long number) {
@@ -267,13 +440,27 @@ record ArchivedHistory(Bucket bucket, String name) {
     bucket.writeBytes(key, output.writeDigest(Digest.compute(output.toByteArray())).toByteArray());
   }
 
-  private <T> T readValue(String key, Function<Decoder, T> reader) throws IOException {
+  /** Returns nothing if the value is missing or damaged. */
+  private <T> Optional<T> findValue(String key, Function<Decoder, T> reader) throws IOException {
+    try {
+      return Optional.of(readValue(key, reader));
+    } catch (CorruptDataException _) {
+      return Optional.empty();
+    }
+  }
+
+  private byte[] readContent(String key) throws IOException {
     byte[] value = bucket.readBytes(key);
     byte[] content = Arrays.copyOf(value, Math.max(0, value.length - Digest.SIZE_BYTES));
     Decoder.check(
         content.length > 0
             && Digest.compute(content).equals(Digest.fromBytes(value, content.length)),
         "key=" + key + " fails its checksum");
+    return content;
+  }
+
+  private <T> T readValue(String key, Function<Decoder, T> reader) throws IOException {
+    byte[] content = VerifiedReads.readObject(key, () -> readContent(key));
     return Decoder.decodeAll(
         content,
         input -> {

@@ -36,6 +36,8 @@ public final class Archiver implements AutoCloseable {
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(5);
   private static final Duration WARNING_INTERVAL = Duration.ofMinutes(1);
 
+  private record CatchUp(OptionalLong term, long nanos) {}
+
   private final BucketOptions options;
   private final String nodeId;
   private final Storage storage;
@@ -49,15 +51,15 @@ public final class Archiver implements AutoCloseable {
   /** Present while this store leads. */
   private volatile @Nullable LogUploader uploader;
 
-  /** When a restore last reached all that was applied, or this store did not lead. */
-  private volatile long currentNanos = System.nanoTime();
+  /** When a restore last reached all that was applied; null if unknown in this leadership. */
+  private volatile @Nullable CatchUp catchUp;
 
   private volatile long restorableIndex;
   private volatile boolean isReachable = true;
   private volatile boolean isClosed;
   private Deadline nextProbe = Deadline.after(Duration.ZERO);
   private Deadline nextNameCheck = Deadline.after(Duration.ZERO);
-  private @Nullable ArchiveMaintenance maintenance;
+  private volatile @Nullable ArchiveMaintenance maintenance;
   private OptionalLong term = OptionalLong.empty();
 
   /** {@code workDirectory} is on the database's file system. */
@@ -83,11 +85,28 @@ public final class Archiver implements AutoCloseable {
     threads.forEach(Thread::start);
   }
 
-  /** Returns an upper bound of the time whose writes a restore would lack; zero on a follower. */
-  public Duration getLag() {
-    return logClient.isLeader()
-        ? Duration.ofNanos(System.nanoTime() - currentNanos)
-        : Duration.ZERO;
+  /**
+   * Returns an upper bound of the time whose writes a restore would lack. It is zero on a follower,
+   * and infinite until a leader has caught up, since its predecessor may have been behind.
+   */
+  public double getLagSeconds() {
+    if (!logClient.isLeader() || machine.getHistoryId().isNone()) {
+      return 0;
+    }
+    CatchUp last = catchUp;
+    LogUploader current = uploader;
+    return last == null
+            || !last.term().equals(logClient.getLeaderTerm())
+            || current == null
+            || current.isDamaged()
+        ? Double.POSITIVE_INFINITY
+        : (System.nanoTime() - last.nanos()) / 1e9;
+  }
+
+  /** Returns the damaged and missing parts of the older log that this leader's scrub has found. */
+  public int getDamagedSegmentCount() {
+    ArchiveMaintenance current = maintenance;
+    return current == null ? 0 : current.getDamagedSegmentCount();
   }
 
   /** Returns the last log index that this store, as a leader, knew a restore to reach. */
@@ -137,13 +156,13 @@ public final class Archiver implements AutoCloseable {
     }
     HistoryId historyId = machine.getHistoryId();
     if (currentTerm.isEmpty() || historyId.isNone()) {
-      currentNanos = startNanos;
       return;
     }
     LogUploader current = uploader;
     if (current != null && nextNameCheck.isExpired()) {
-      if (!current.getHistory().hasName()) {
+      if (!current.isCurrent()) {
         LOGGER.error("the bucket has lost objects, so the backup begins again");
+        catchUp = null;
         uploader = null;
         current = null;
       }
@@ -152,42 +171,63 @@ public final class Archiver implements AutoCloseable {
     if (current == null) {
       current =
           new LogUploader(
-              ArchivedHistory.of(options.opener().openBucket(), options.epoch(), historyId),
+              ArchivedHistory.of(options.openForBackground(), options.epoch(), historyId),
               log,
-              storage);
+              storage,
+              logClient::awaitReadIndex);
       uploader = current;
     }
     long appliedIndex = machine.getAppliedIndex();
+    boolean isIdle = current.getLastIndex() == appliedIndex;
     if (current.uploadEntries(appliedIndex) && current.isRestorable()) {
       restorableIndex = appliedIndex;
-      currentNanos = startNanos;
+      catchUp = new CatchUp(currentTerm, startNanos);
+    }
+    current.updateHead(isIdle);
+  }
+
+  private void maintainBucket() throws IOException {
+    try {
+      if (nextProbe.isExpired()) {
+        probeBucket();
+      }
+    } finally { // A full bucket fails the probe, and needs its pruning.
+      runMaintenance();
     }
   }
 
-  @SuppressWarnings("ReferenceEquality")
-  private void maintainBucket() throws IOException {
-    if (nextProbe.isExpired()) {
-      try {
-        options.opener().openBucket().checkAccess(options.epoch() + "-" + nodeId);
-      } catch (IOException e) {
-        isReachable = false;
-        throw e;
-      }
-      isReachable = true;
-      nextProbe = Deadline.after(PROBE_INTERVAL);
-      FileOperations.deleteRecursively(workDirectory); // Left by a crash.
+  private void probeBucket() throws IOException {
+    try {
+      options.opener().openBucket().checkAccess(options.epoch() + "-" + nodeId);
+    } catch (IOException e) {
+      isReachable = false;
+      throw e;
     }
+    isReachable = true;
+    nextProbe = Deadline.after(PROBE_INTERVAL);
+    FileOperations.deleteRecursively(workDirectory); // Left by a crash.
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private void runMaintenance() throws IOException {
     LogUploader current = uploader;
     if (current == null) {
       maintenance = null;
       return;
     }
-    if (maintenance == null || maintenance.getUploader() != current) {
-      maintenance =
+    ArchiveMaintenance work = maintenance;
+    if (work == null || work.getUploader() != current) {
+      work =
           new ArchiveMaintenance(
               current, storage, machine, logClient, workDirectory, options.retention());
+      maintenance = work;
     }
-    maintenance.runDueWork(isScrubRequested.getAndSet(false));
+    work.runDueWork(isScrubRequested.getAndSet(false));
+  }
+
+  private boolean hasCaughtUpSince(long nanos) {
+    CatchUp last = catchUp;
+    return last != null && last.nanos() - nanos >= 0;
   }
 
   /** Scrubs and prunes the bucket soon, if this store leads. */
@@ -202,7 +242,7 @@ public final class Archiver implements AutoCloseable {
   public void close() {
     long closeNanos = System.nanoTime();
     Deadline deadline = Deadline.after(UPLOAD_INTERVAL.multipliedBy(3));
-    while (uploader != null && currentNanos - closeNanos < 0 && !deadline.isExpired()) {
+    while (uploader != null && !hasCaughtUpSince(closeNanos) && !deadline.isExpired()) {
       LockSupport.unpark(threads.getFirst());
       LockSupport.parkNanos(LogClient.RETRY_INTERVAL.toNanos());
     }

@@ -1,5 +1,7 @@
 package dev.piton.store.archive;
 
+import java.nio.file.Files;
+import dev.piton.bucket.UnreadableObjectException;
 import dev.piton.bucket.Bucket;
 import dev.piton.model.CorruptDataException;
 import dev.piton.model.Digest;
@@ -27,7 +29,11 @@ public record BucketFiles(Bucket bucket, String prefix) {
   }
 
   public boolean hasFile(SealedFile file) throws IOException {
-    return bucket.findSize(getKey(file)).orElse(-1) == file.sizeBytes();
+    try {
+      return bucket.findSize(getKey(file)).orElse(-1) == file.sizeBytes();
+    } catch (UnreadableObjectException _) {
+      return false;
+    }
   }
 
   /** Damage must not reach the bucket, where it would replace an intact copy. */
@@ -36,16 +42,31 @@ public record BucketFiles(Bucket bucket, String prefix) {
     bucket.writeFile(getKey(file), directory.resolve(file.name()));
   }
 
-  /** Throws {@link CorruptDataException} if the bucket lacks the file or has other bytes. */
-  public void downloadFile(SealedFile file, OutputStream output) throws IOException {
+  /** Throws {@link CorruptDataException} unless the bucket returns the file. */
+  public void verifyFile(SealedFile file) throws IOException {
+    VerifiedReads.readObject(getKey(file), () -> copyFile(file, OutputStream.nullOutputStream()));
+  }
+
+  /** As {@link #verifyFile}, and writes the content to {@code target}. */
+  public void downloadFile(SealedFile file, Path target) throws IOException {
+    VerifiedReads.readObject(
+        getKey(file),
+        () -> {
+          try (OutputStream output = Files.newOutputStream(target)) {
+            return copyFile(file, output);
+          }
+        });
+  }
+
+  private long copyFile(SealedFile file, OutputStream output) throws IOException {
     MessageDigest hasher = Digest.createHasher();
+    long sizeBytes;
     try (InputStream input = new DigestInputStream(bucket.openObject(getKey(file)), hasher)) {
-      input.transferTo(output);
-    } catch (NoSuchFileException e) {
-      throw new CorruptDataException("the bucket lacks key=" + getKey(file), e);
+      sizeBytes = input.transferTo(output);
     }
     if (!Digest.fromBytes(hasher.digest(), 0).equals(file.sha256())) {
       throw new CorruptDataException("the bucket has other bytes under key=" + getKey(file));
     }
+    return sizeBytes;
   }
 }

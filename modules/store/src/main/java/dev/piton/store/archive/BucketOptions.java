@@ -1,5 +1,6 @@
 package dev.piton.store.archive;
 
+import dev.piton.bucket.RetryingBucket;
 import dev.piton.bucket.Bucket;
 import java.io.IOException;
 import java.time.Duration;
@@ -19,5 +20,10 @@ public record BucketOptions(
   @FunctionalInterface
   public interface Opener {
     Bucket openBucket() throws IOException;
+  }
+
+  /** Returns the bucket as one that tells an unreadable object from an outage. */
+  public Bucket openForBackground() throws IOException {
+    return RetryingBucket.createForBackground(opener.openBucket());
   }
 }

@@ -1,5 +1,8 @@
 package dev.piton.store.archive;
 
+import dev.piton.bucket.RetryingBucket;
+import java.util.Optional;
+import java.time.Duration;
 import dev.piton.api.Policy;
 import dev.piton.api.Tip;
 import dev.piton.bucket.Bucket;
@@ -43,6 +46,14 @@ public final class BucketRestore {
   private static final int CONCURRENT_SEGMENT_COUNT =
       Math.clamp(Runtime.getRuntime().maxMemory() >> 26, 2, 32);
 
+  /** Wrong credentials or a wrong address fail after this time. */
+  private static final Duration FIRST_REQUEST_TIMEOUT = Duration.ofSeconds(4);
+
+  /** S3 throttles single prefixes, so a key can fail for seconds while others are readable. */
+  private static final Duration OBJECT_TIMEOUT = Duration.ofSeconds(20);
+
+  private static final Duration OUTAGE_TIMEOUT = Duration.ofMinutes(2);
+
   private final ArchivedHistory history;
   private final long targetSequence;
 
@@ -52,7 +63,26 @@ public final class BucketRestore {
    */
   public BucketRestore(Bucket bucket, @Nullable String historyName, @Nullable Long targetSequence)
       throws IOException {
-    this.history = HistoryChoice.chooseHistory(bucket, historyName);
+    this(checkAccess(bucket), OBJECT_TIMEOUT, OUTAGE_TIMEOUT, historyName, targetSequence);
+  }
+
+  private static Bucket checkAccess(Bucket bucket) throws IOException {
+    ArchivedHistory.listHistories(
+        new RetryingBucket(bucket, FIRST_REQUEST_TIMEOUT, FIRST_REQUEST_TIMEOUT));
+    return bucket;
+  }
+
+  /** The timeouts are those of {@link RetryingBucket}. */
+  public BucketRestore(
+      Bucket bucket,
+      Duration objectTimeout,
+      Duration outageTimeout,
+      @Nullable String historyName,
+      @Nullable Long targetSequence)
+      throws IOException {
+    this.history =
+        HistoryChoice.chooseHistory(
+            new RetryingBucket(bucket, objectTimeout, outageTimeout), historyName);
     this.targetSequence = targetSequence == null ? Long.MAX_VALUE : targetSequence;
   }
 
@@ -63,31 +93,21 @@ public final class BucketRestore {
 
   /** Writes the verified state into the new directory {@code target}, and uses a sibling of it. */
   public Tip writeCheckpoint(Path target) throws IOException {
-    Path workDirectory = target.resolveSibling("replay");
     List<String> problems = new ArrayList<>();
-    List<String> keys = history.listCheckpointKeys();
-    // An earlier checkpoint replaces a damaged one, as far as the log between them is whole.
-    for (int position = 0; position <= keys.size(); position++) {
-      try {
-        ArchivedHistory.Checkpoint checkpoint =
-            position < keys.size()
-                ? history.readCheckpoint(keys.get(position))
-                : ArchivedHistory.Checkpoint.EMPTY;
-        if (checkpoint.sequence() <= targetSequence) {
-          FileOperations.deleteRecursively(workDirectory);
-          return restoreFrom(checkpoint, workDirectory, target);
-        }
-      } catch (CorruptDataException | CorruptLogException e) {
-        LOGGER.debug("cannot restore from a checkpoint", e);
-        problems.add(String.valueOf(e.getMessage()));
-      } catch (IncompleteLogException e) {
-        problems.add(String.valueOf(e.getMessage()));
-        break;
-      } catch (UncheckedIOException e) {
-        throw e.getCause();
-      } finally {
-        FileOperations.deleteRecursively(workDirectory);
+    ArchivedHistory source = history;
+    long maxIndex = Long.MAX_VALUE;
+    while (true) {
+      Optional<Tip> tip = tryRestore(source, maxIndex, target, problems);
+      if (tip.isPresent()) {
+        return tip.get();
       }
+      // A fork's first checkpoint may follow the target, which the fork before it then has.
+      ArchivedHistory.ForkPoint point = source.readForkPoint();
+      if (source.getForkNumber() == 0 || targetSequence > point.sequence()) {
+        break;
+      }
+      source = source.withForkNumber(source.getForkNumber() - 1);
+      maxIndex = Math.min(maxIndex, point.index());
     }
     List<String> otherNames =
         ArchivedHistory.listHistories(history.bucket()).stream()
@@ -105,6 +125,40 @@ public final class BucketRestore {
                     + String.join(", ", otherNames)));
   }
 
+  /** Uses no checkpoint after {@code maxIndex}, and adds the reasons of a failure to {@code problems}. */
+  private Optional<Tip> tryRestore(
+      ArchivedHistory source, long maxIndex, Path target, List<String> problems)
+      throws IOException {
+    Path workDirectory = target.resolveSibling("replay");
+    // Read before the listings that it checks, since the bucket may still grow.
+    long endIndex = Math.max(1, Math.max(source.readLastIndex(), source.readForkPoint().index()));
+    List<String> keys = source.listCheckpointKeys();
+    // An earlier checkpoint replaces a damaged one, as far as the log between them is whole.
+    for (int position = 0; position <= keys.size(); position++) {
+      try {
+        ArchivedHistory.Checkpoint checkpoint =
+            position < keys.size()
+                ? source.readCheckpoint(keys.get(position))
+                : ArchivedHistory.Checkpoint.EMPTY;
+        if (checkpoint.sequence() <= targetSequence && checkpoint.index() <= maxIndex) {
+          FileOperations.deleteRecursively(workDirectory);
+          return Optional.of(restoreFrom(source, checkpoint, endIndex, workDirectory, target));
+        }
+      } catch (CorruptDataException | CorruptLogException e) {
+        LOGGER.debug("cannot restore from a checkpoint", e);
+        problems.add(String.valueOf(e.getMessage()));
+      } catch (IncompleteLogException e) {
+        problems.add(String.valueOf(e.getMessage()));
+        break;
+      } catch (UncheckedIOException e) {
+        throw e.getCause();
+      } finally {
+        FileOperations.deleteRecursively(workDirectory);
+      }
+    }
+    return Optional.empty();
+  }
+
   /**
    * The log does not lead from a checkpoint to the target, so it leads from no earlier one either.
    */
@@ -118,15 +172,21 @@ public final class BucketRestore {
     }
   }
 
-  private Tip restoreFrom(ArchivedHistory.Checkpoint checkpoint, Path workDirectory, Path target)
+  private Tip restoreFrom(
+      ArchivedHistory source,
+      ArchivedHistory.Checkpoint checkpoint,
+      long endIndex,
+      Path workDirectory,
+      Path target)
       throws IOException {
     downloadFiles(
+        source,
         checkpoint.files(),
         Files.createDirectories(StorageVerifier.getCheckpointDirectory(workDirectory)));
     try (Storage storage = Storage.open(workDirectory, _ -> {})) {
-      replayLog(storage);
+      replayLog(source, storage, endIndex);
       Policy replayed = storage.getPolicies().readPolicy();
-      Policy policy = RestoredPolicy.readPolicy(history, replayed);
+      Policy policy = readPolicy(replayed, !source.name().equals(history.name()));
       if (!policy.equals(replayed)) {
         WriteBuffer buffer = storage.createBuffer();
         storage.getPolicies().writePolicy(buffer, Policy.CODEC.encode(policy));
@@ -146,7 +206,16 @@ public final class BucketRestore {
     }
   }
 
-  private void downloadFiles(List<ArchivedHistory.ArchivedFile> files, Path directory) {
+  /** No other checkpoint can replace a damaged policy. */
+  private Policy readPolicy(Policy replayed, boolean isFromEarlierFork) throws IOException {
+    try {
+      return RestoredPolicy.readPolicy(history, replayed, isFromEarlierFork);
+    } catch (CorruptDataException e) {
+      throw new IOException("cannot restore without the newest policy: " + e.getMessage(), e);
+    }
+  }
+
+  private static void downloadFiles(ArchivedHistory source, List<ArchivedHistory.ArchivedFile> files, Path directory) {
     Transfers.streamResults(
             files,
             CONCURRENT_FILE_COUNT,
@@ -154,21 +223,24 @@ public final class BucketRestore {
               SealedFile file = item.file();
               RepositoryPath.checkName(file.name());
               Path path = directory.resolve(file.name());
-              try (OutputStream output = Files.newOutputStream(path)) {
-                history.locateFile(item).downloadFile(file, output);
-              }
+              source.locateFile(item).downloadFile(file, path);
               FileOperations.syncPath(path);
               return path;
             })
         .forEach(_ -> {});
   }
 
-  private void replayLog(Storage storage) throws IOException {
+  /** A restore of everything must reach {@code endIndex}. */
+  private void replayLog(ArchivedHistory source, Storage storage, long endIndex) throws IOException {
     StoreStateMachine machine = new StoreStateMachine(storage, new StoreCounters(), _ -> {});
-    ArchivedHistory.Chain chain = history.listChain(machine.getAppliedIndex());
-    String gap = chain.gap();
+    ArchivedHistory.Chain chain = source.listChain(machine.getAppliedIndex());
+    String gap =
+        chain.gap() == null && chain.lastIndex() < endIndex
+            ? "the bucket lacks the log entries from index=%d to %d"
+                .formatted(chain.lastIndex() + 1, endIndex)
+            : chain.gap();
     Iterator<List<CommittedEntry>> segments =
-        Transfers.streamResults(chain.segments(), CONCURRENT_SEGMENT_COUNT, history::readSegment)
+        Transfers.streamResults(chain.segments(), CONCURRENT_SEGMENT_COUNT, source::readSegment)
             .iterator();
     while (readSequence(machine) < targetSequence) {
       List<CommittedEntry> entries;

@@ -108,7 +108,7 @@ public final class FileConfirmation {
     String probeKey = "probes/" + options.epoch() + "-" + nodeId + "-eviction";
     byte[] probe = UUID.randomUUID().toString().getBytes(UTF_8);
     bucket.writeBytes(probeKey, probe);
-    BucketFiles stored = new BucketFiles(bucket);
+    BucketFiles stored = new BucketFiles(options.openForBackground());
     try {
       Transfers.streamResults(
               files,
@@ -192,12 +192,12 @@ public final class FileConfirmation {
   }
 
   private Result checkFile(Request request) throws IOException {
-    Bucket bucket = options.opener().openBucket();
+    Bucket bucket = options.openForBackground();
     try {
       if (!Digest.compute(bucket.readBytes(request.probeKey())).equals(request.probeDigest())) {
         return Result.OTHER_BUCKET;
       }
-      new BucketFiles(bucket).downloadFile(request.file(), OutputStream.nullOutputStream());
+      new BucketFiles(bucket).verifyFile(request.file());
       return Result.INTACT;
     } catch (NoSuchFileException _) {
       return Result.OTHER_BUCKET;

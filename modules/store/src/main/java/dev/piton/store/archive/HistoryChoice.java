@@ -1,5 +1,8 @@
 package dev.piton.store.archive;
 
+import java.util.Optional;
+import dev.piton.api.HistoryId;
+import java.util.function.Predicate;
 import dev.piton.bucket.Bucket;
 import java.io.IOException;
 import java.time.Instant;
@@ -10,10 +13,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Chooses among the histories of a bucket, to which each restored cluster adds one. */
 final class HistoryChoice {
-  private record Extent(ArchivedHistory history, long restoredIndex, long lastIndex) {
+  /**
+   * @param source the history from which it was restored, if that was recorded
+   */
+  private record Extent(
+      ArchivedHistory history, Optional<HistoryId> source, long restoredIndex, long lastIndex) {
     boolean isContinuedBy(Extent other) {
-      return other.history.getId().replacesHistory(history.getId())
-          && other.restoredIndex == lastIndex;
+      return other.history.isLaterForkOf(history)
+          || (other.history.getId().replacesHistory(history.getId())
+              && other.restoredIndex == lastIndex
+              && other.source.map(history.getId()::equals).orElse(true));
     }
 
     String describe() {
@@ -21,16 +30,25 @@ final class HistoryChoice {
       return "%s (%s, through log index %d)"
           .formatted(
               history.name(),
-              timeMillis == 0 ? "an original" : "restored at " + Instant.ofEpochMilli(timeMillis),
+              history.getForkNumber() > 0
+                  ? "resumed after a loss of entries"
+                  : timeMillis == 0
+                      ? "an original"
+                      : "restored at " + Instant.ofEpochMilli(timeMillis),
               lastIndex);
     }
   }
 
   private HistoryChoice() {}
 
-  /** Returns the histories that no restore has continued from their end. */
-  static List<ArchivedHistory> listCurrentHistories(Bucket bucket) throws IOException {
-    return selectCurrent(readExtents(bucket));
+  /** Returns the histories that nothing has continued from their end, except for {@code own}. */
+  static List<ArchivedHistory> listOtherHistories(ArchivedHistory own) throws IOException {
+    List<ArchivedHistory> histories = ArchivedHistory.listHistories(own.bucket());
+    Predicate<ArchivedHistory> isOther =
+        history -> !history.name().equals(own.name()) && !own.isLaterForkOf(history);
+    return histories.stream().noneMatch(isOther)
+        ? List.of()
+        : selectCurrent(readExtents(histories)).stream().filter(isOther).toList();
   }
 
   private static List<ArchivedHistory> selectCurrent(List<Extent> extents) {
@@ -40,15 +58,18 @@ final class HistoryChoice {
         .toList();
   }
 
-  private static List<Extent> readExtents(Bucket bucket) throws IOException {
+  /** It leaves out a history whose directory was deleted. */
+  private static List<Extent> readExtents(List<ArchivedHistory> histories) throws IOException {
     List<Extent> extents = new ArrayList<>();
-    for (ArchivedHistory history : ArchivedHistory.listHistories(bucket)) {
-      ArchivedHistory.Checkpoint checkpoint = history.readLastCheckpoint();
-      long segmentIndex =
-          history.findLastSegment().map(ArchivedHistory.Segment::lastIndex).orElse(0L);
-      extents.add(
-          new Extent(
-              history, checkpoint.restoredIndex(), Math.max(checkpoint.index(), segmentIndex)));
+    for (ArchivedHistory history : histories) {
+      if (history.hasObjects()) {
+        extents.add(
+            new Extent(
+                history,
+                history.getId().restoreTimeMillis() == 0 ? Optional.empty() : history.findSource(),
+                history.readLastCheckpoint().restoredIndex(),
+                history.readLastIndex()));
+      }
     }
     return extents;
   }
@@ -57,12 +78,13 @@ final class HistoryChoice {
    * Without a {@code name}, it takes the one history that no restore has continued from its end.
    */
   static ArchivedHistory chooseHistory(Bucket bucket, @Nullable String name) throws IOException {
-    for (ArchivedHistory history : ArchivedHistory.listHistories(bucket)) {
-      if (history.name().equals(name)) {
+    List<ArchivedHistory> histories = ArchivedHistory.listHistories(bucket);
+    for (ArchivedHistory history : histories) {
+      if (history.name().equals(name) && history.hasObjects()) {
         return history;
       }
     }
-    List<Extent> extents = readExtents(bucket);
+    List<Extent> extents = readExtents(histories);
     List<ArchivedHistory> candidates = selectCurrent(extents);
     if (name == null && candidates.size() == 1) {
       return candidates.getFirst();

@@ -1,5 +1,11 @@
 package dev.piton.store.archive;
 
+import org.slf4j.LoggerFactory;
+import dev.piton.api.Deadline;
+import org.slf4j.Logger;
+import org.jspecify.annotations.Nullable;
+import java.time.Duration;
+import dev.piton.api.HistoryId;
 import dev.piton.api.Policy;
 import dev.piton.consensus.CommittedEntry;
 import dev.piton.consensus.ReplicatedLog;
@@ -27,10 +33,20 @@ final class LogUploader {
   /** Bounds the requests of a restore. */
   private static final long MAX_SEGMENTS_PER_CHECKPOINT = 250_000;
 
+  /** While entries keep arriving. Otherwise the head follows the last segment at once. */
+  private static final Duration HEAD_INTERVAL = Duration.ofSeconds(5);
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogUploader.class);
+
   private final ArchivedHistory history;
   private final ReplicatedLog log;
   private final Storage storage;
+  private final ArchivedHistory.@Nullable ForkPoint newForkPoint;
+  private volatile boolean hasBegun;
+  private boolean needsNewRun;
   private long policyVersion;
+  private ArchivedHistory.Head head = ArchivedHistory.Head.NONE;
+  private Deadline nextHeadWrite = Deadline.after(Duration.ZERO);
   private volatile long runIndex;
   private volatile long lastIndex;
   private volatile boolean isDamaged;
@@ -41,61 +57,67 @@ final class LogUploader {
 
   private final AtomicLong segmentBytes = new AtomicLong();
 
-  /** Continues where the bucket ends. */
-  LogUploader(ArchivedHistory history, ReplicatedLog log, Storage storage) throws IOException {
-    this.history = history;
+  /**
+   * Continues where the last fork of {@code original} ends, or in a new fork if that has entries
+   * which the stores have lost. It writes nothing, so a full bucket can still be pruned.
+   */
+  LogUploader(ArchivedHistory original, ReplicatedLog log, Storage storage, Runnable awaitReadIndex)
+      throws IOException {
     this.log = log;
     this.storage = storage;
-    checkpoint = history.readLastCheckpoint();
-    Optional<ArchivedHistory.Segment> last = history.findLastSegment();
+    ArchivedHistory fork = original.findLastFork();
+    ArchivedHistory.ForkPoint forkPoint = null;
+    ArchiveComparison comparison = new ArchiveComparison(fork, log, storage, awaitReadIndex);
+    while (comparison.getVerdict() == ArchiveComparison.Verdict.DIVERGED) {
+      LOGGER.warn(
+          "history={} of the bucket has entries that the stores have lost, so the backup continues in another",
+          fork.name());
+      forkPoint = comparison.readForkPoint();
+      fork = fork.withForkNumber(fork.getForkNumber() + 1);
+      comparison = new ArchiveComparison(fork, log, storage, awaitReadIndex);
+    }
+    history = fork;
+    newForkPoint = forkPoint;
+    checkpoint = comparison.getCheckpoint();
+    Optional<ArchivedHistory.Segment> last = comparison.findLastSegment();
     if (last.isPresent()) {
       runIndex = last.get().runIndex();
       lastIndex = last.get().lastIndex();
-      checkContinuation(last.get());
-      if (!history.hasName()) {
-        beginRun(lastIndex); // The name precedes every segment, so the bucket has lost objects.
-      }
+      needsNewRun = !history.hasName(); // The name precedes every segment, so objects are lost.
     } else {
       runIndex = Math.max(checkpoint.index(), storage.getMain().findRestoredIndex().orElse(0));
       lastIndex = runIndex;
     }
-    history.writeName();
+    if (comparison.getVerdict() == ArchiveComparison.Verdict.UNPROVEN) {
+      isDamaged = true;
+      runIndex = storage.getMain().readAppliedIndex();
+    }
   }
 
-  /** An only store with an old disk reuses indexes. Its entries must not extend the lost ones. */
-  private void checkContinuation(ArchivedHistory.Segment last) throws IOException {
-    long appliedIndex = storage.getMain().readAppliedIndex();
-    if (lastIndex > appliedIndex) {
-      throw new IOException(
-          "the bucket has entries through index=%d, and this leader only through %d"
-              .formatted(lastIndex, appliedIndex));
+  private void writeFirstObjects() throws IOException {
+    if (newForkPoint != null) {
+      history.writeForkPoint(newForkPoint);
     }
-    if (last.afterIndex() == lastIndex) {
-      return;
+    Optional<HistoryId> source = storage.getMain().findRestoredHistoryId();
+    if (source.isPresent()) {
+      history.writeSource(source.get());
     }
-    Optional<List<CommittedEntry>> own = log.readAppliedEntries(lastIndex - 1, lastIndex, 1);
-    if (own.isPresent()
-        && own.get().isEmpty()
-        && log.readAppliedEntries(appliedIndex - 1, appliedIndex, 1).equals(own)) {
-      throw new IOException("the leader's disk does not have its last entries yet");
+    if (needsNewRun) {
+      beginRun(lastIndex);
     }
-    boolean isContinued;
-    try {
-      byte[] archived = history.readSegment(last).getLast().data();
-      isContinued =
-          own.orElse(List.of()).stream().anyMatch(entry -> Arrays.equals(entry.data(), archived));
-    } catch (CorruptDataException _) {
-      isContinued = false;
-    }
-    if (!isContinued) {
-      beginRun(appliedIndex);
-    }
+    history.writeName();
+    hasBegun = true;
+  }
+
+  /** Returns false if the bucket has lost its name, or another leader has begun a later fork. */
+  boolean isCurrent() throws IOException {
+    return !hasBegun || (history.hasName() && history.findLastFork().name().equals(history.name()));
   }
 
   /** The empty segment tells a restore that the entries before it are missing. */
   private void beginRun(long index) throws IOException {
     history.writeSegment(new ArchivedHistory.Segment(index, index, index), List.of());
-    runIndex = index;
+    runIndex = Math.max(runIndex, index);
     lastIndex = index;
   }
 
@@ -116,13 +138,58 @@ final class LogUploader {
     segmentCount.accumulateAndGet(count, Math::max);
   }
 
+  /** Returns whether it has written the name, which precedes every other object. */
+  boolean hasBegun() {
+    return hasBegun;
+  }
+
+  boolean isDamaged() {
+    return isDamaged;
+  }
+
   /** No restore is assumed to succeed until the next checkpoint. */
   void recordDamage() {
     isDamaged = true;
+    runIndex = Math.max(runIndex, lastIndex); // The next segment's key tells a later leader.
+  }
+
+  /** Writes {@code segment} again, and returns false if the log no longer has its entries. */
+  boolean repairSegment(ArchivedHistory.Segment segment) throws IOException {
+    Optional<List<CommittedEntry>> entries =
+        segment.afterIndex() == segment.lastIndex()
+            ? Optional.of(List.of())
+            : log.readAppliedEntries(segment.afterIndex(), segment.lastIndex(), MAX_SEGMENT_BYTES)
+                .filter(own -> !own.isEmpty() && own.getLast().index() == segment.lastIndex());
+    if (entries.isPresent()) {
+      history.writeSegment(segment, entries.get());
+      LOGGER.warn("replaced the damaged key={} of the bucket", history.formatKey(segment));
+    }
+    return entries.isPresent();
+  }
+
+  /** Uploads missing entries again, and returns false if the log no longer has them. */
+  boolean repairEntries(long afterIndex, long throughIndex) throws IOException {
+    for (long index = afterIndex; index < throughIndex; ) {
+      List<CommittedEntry> entries =
+          log.readAppliedEntries(index, throughIndex, MAX_SEGMENT_BYTES).orElse(List.of());
+      if (entries.isEmpty()) {
+        return false;
+      }
+      var segment =
+          new ArchivedHistory.Segment(
+              runIndex, index, entries.getLast().index());
+      history.writeSegment(segment, entries);
+      LOGGER.warn("replaced lost log entries of the bucket by key={}", history.formatKey(segment));
+      index = segment.lastIndex();
+    }
+    return true;
   }
 
   /** Returns whether the bucket then has every entry through {@code appliedIndex}. */
   boolean uploadEntries(long appliedIndex) throws IOException {
+    if (!hasBegun) {
+      writeFirstObjects();
+    }
     Policy policy = storage.getPolicies().readPolicy();
     if (policy.version() > policyVersion) {
       history.writePolicy(policy);
@@ -146,6 +213,17 @@ final class LogUploader {
       }
     }
     return true;
+  }
+
+  /** Records how far the bucket reaches, if that has changed and {@code isIdle} or it is due. */
+  void updateHead(boolean isIdle) throws IOException {
+    var current = new ArchivedHistory.Head(lastIndex, policyVersion);
+    if (!current.equals(head)
+        && (isIdle || policyVersion != head.policyVersion() || nextHeadWrite.isExpired())) {
+      history.writeHead(current);
+      head = current;
+      nextHeadWrite = Deadline.after(HEAD_INTERVAL);
+    }
   }
 
   /** Returns whether a restore reaches the last uploaded entry. */

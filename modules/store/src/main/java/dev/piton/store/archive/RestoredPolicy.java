@@ -10,16 +10,21 @@ import java.io.IOException;
 final class RestoredPolicy {
   private RestoredPolicy() {}
 
-  /** {@code replayed} is the policy of {@code history} at the restored sequence. */
-  static Policy readPolicy(ArchivedHistory history, Policy replayed) throws IOException {
-    Policy last = history.readLastPolicy();
-    Policy policy = last.version() > replayed.version() ? last : replayed;
-    for (ArchivedHistory other : HistoryChoice.listCurrentHistories(history.bucket())) {
-      if (!other.name().equals(history.name())) {
-        policy =
-            policy.withDenialsOf(
-                other.readLastPolicy(), other.getId().replacesHistory(history.getId()));
-      }
+  /**
+   * @param replayed the policy at the restored sequence
+   * @param isFromEarlierFork whether that may be a policy which {@code history} has lost
+   */
+  static Policy readPolicy(ArchivedHistory history, Policy replayed, boolean isFromEarlierFork)
+      throws IOException {
+    Policy policy =
+        isFromEarlierFork || history.readLastPolicyVersion() > replayed.version()
+            ? history.readLastPolicy()
+            : replayed;
+    for (ArchivedHistory other : HistoryChoice.listOtherHistories(history)) {
+      policy =
+          policy.withDenialsOf(
+              other.readLastPolicy(),
+              other.getId().replacesHistory(history.getId()) || other.isLaterForkOf(history));
     }
     // The restored tip may precede the removal of a redacted file.
     return policy.equals(replayed) || policy.redactions().isEmpty()

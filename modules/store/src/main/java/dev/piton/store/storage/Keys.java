@@ -21,6 +21,7 @@ final class Keys {
   static final byte[] HISTORY_ID = {'h'};
   static final byte[] RESTORED_INDEX = {'i'};
   static final byte[] RESTORED_SEQUENCE = {'N'};
+  static final byte[] RESTORED_HISTORY_ID = {'3', 'h'};
   static final byte[] CLUSTER_VERSION = {'V'};
   static final byte[] POLICY = {'A'};
   static final byte[] DRAFT_PREFIX = {'d'};

@@ -1,5 +1,6 @@
 package dev.piton.store.storage;
 
+import java.util.Optional;
 import dev.piton.api.ClusterVersion;
 import dev.piton.api.HistoryId;
 import dev.piton.api.LandResult;
@@ -105,6 +106,12 @@ public final class MainTable {
     return findNumber(Keys.RESTORED_SEQUENCE);
   }
 
+  /** Returns the history of the last restored backup, unless a release before 0.8.0 restored it. */
+  public Optional<HistoryId> findRestoredHistoryId() {
+    return Optional.ofNullable(database.readValue(Column.MAIN, Keys.RESTORED_HISTORY_ID))
+        .map(value -> Decoder.decodeAll(value, HistoryId::readFrom));
+  }
+
   private OptionalLong findNumber(byte[] key) {
     byte[] value = database.readValue(Column.MAIN, key);
     return value == null ? OptionalLong.empty() : OptionalLong.of(new Decoder(value).readVarint());
@@ -112,6 +119,9 @@ public final class MainTable {
 
   /** Ends the history of the backup that has just been loaded. */
   public void recordRestore(WriteBuffer buffer) {
+    Encoder source = new Encoder();
+    readHistoryId().writeTo(source);
+    buffer.addRecord(Column.MAIN, Keys.RESTORED_HISTORY_ID, source.toByteArray());
     setHistoryId(buffer, HistoryId.LEGACY);
     long sequence = findRestoredSequence().orElse(readTip().sequence());
     buffer.addRecord(

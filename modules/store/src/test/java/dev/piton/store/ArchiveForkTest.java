@@ -1,0 +1,111 @@
+package dev.piton.store;
+
+import java.util.UUID;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.List;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import java.util.Random;
+import org.junit.jupiter.params.ParameterizedTest;
+import static org.assertj.core.api.Assertions.assertThat;
+/** The bucket after the stores have lost entries that it has. */
+class ArchiveForkTest extends ArchiveTestBase {
+  private void assertRestoresAgreeWithLeader() throws IOException {
+    Restored expected = readLeaderState();
+    assertThat(restore(null)).isEqualTo(expected);
+    for (long sequence = 1; sequence <= expected.tip().sequence(); sequence++) {
+      Restored restored;
+      try {
+        restored = restore(sequence);
+      } catch (IOException e) {
+        assertThat(sequence).as("a shared sequence is within reach").isGreaterThan(2);
+        assertThat(e).hasMessageContaining("lacks the log entries");
+        continue;
+      }
+      assertThat(restored.tip().changeset())
+          .isEqualTo(cluster.getLeader().resolveSequence(sequence));
+      assertThat(restored.policy()).isEqualTo(expected.policy());
+    }
+  }
+
+  private void writeAtRandom(Random random, int count) {
+    for (int index = 0; index < count; index++) {
+      switch (random.nextInt(4)) {
+        case 0 -> revokeToken(UUID.randomUUID().toString());
+        case 1 -> cluster.getLeader().commitEmptyEntry();
+        default -> landFiles(1);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 5, 6, 7, 8})
+  void restoresNothingThatWasLost(int seed) throws IOException {
+    Random random = new Random(seed * 7919L);
+    landFiles(2);
+    waitUntilArchived();
+    List<byte[]> sharedEntries = cluster.getCommittedEntries();
+    for (int round = 0; round < 2; round++) {
+      writeAtRandom(random, 1 + random.nextInt(4));
+      waitUntilArchived();
+      if (random.nextBoolean()) {
+        forceCheckpoint();
+      }
+      restartWithEntries(sharedEntries, null);
+      writeAtRandom(random, random.nextInt(7));
+      if (random.nextBoolean()) {
+        cluster.droppedEntryCount = cluster.getCommittedEntries().size();
+      }
+      waitUntilArchived();
+      writeAtRandom(random, random.nextInt(3));
+      waitUntilArchived();
+
+      assertRestoresAgreeWithLeader();
+    }
+  }
+
+  @Test
+  void lostCheckpointAtTheLeadersIndexIsNoBase() throws IOException {
+    landFiles(2);
+    waitUntilArchived();
+    List<byte[]> sharedEntries = cluster.getCommittedEntries();
+    forceCheckpoint();
+    restartWithEntries(sharedEntries, null);
+    landFiles(1);
+    waitUntilArchived();
+    landFiles(1);
+    waitUntilArchived();
+
+    assertRestoresAgreeWithLeader();
+  }
+
+  @Test
+  void equalLastEntryProvesNothing() throws IOException {
+    landFiles(2);
+    List<byte[]> sharedEntries = cluster.getCommittedEntries();
+    landFiles(1);
+    cluster.getLeader().commitEmptyEntry();
+    waitUntilArchived();
+    restartWithEntries(sharedEntries, null);
+    landFiles(1);
+    cluster.getLeader().commitEmptyEntry();
+    waitUntilArchived();
+
+    assertRestoresAgreeWithLeader();
+  }
+
+  @Test
+  void leaderThatLostNothingContinuesWithoutACheckpoint() throws IOException {
+    writeAtRandom(new Random(1), 1);
+    for (int round = 0; round < 4; round++) {
+      landFiles(1);
+      writeAtRandom(new Random(round * 7919L), 3);
+      waitUntilArchived();
+      cluster.changeLeader(0, 0);
+    }
+    waitUntilArchived();
+
+    assertThat(listKeys("histories/")).hasSize(1);
+    assertThat(listKeys("/checkpoints/")).isEmpty();
+  }
+}
