@@ -1,17 +1,18 @@
 package dev.piton.bucket;
 
-import java.util.List;
-import java.util.concurrent.atomic.AtomicReference;
-import java.io.InputStream;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.util.Optional;
-import java.time.Duration;
+import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import java.util.OptionalLong;
+
 /**
  * Repeats failed requests with backoff, and resumes downloads and listings where they failed. It
  * tells the damage of one object from an outage by a read of another.
@@ -160,7 +161,9 @@ public record RetryingBucket(Bucket target, Duration objectTimeout, Duration out
     return target.toString();
   }
 
-  /** The caller verifies the content, so a key that is replaced between two attempts is detected. */
+  /**
+   * The caller verifies the content, so a key that is replaced between two attempts is detected.
+   */
   private final class Download extends InputStream {
     private final String key;
     private @Nullable InputStream stream;

@@ -1,6 +1,7 @@
 package dev.piton.bucket;
 
 import java.io.IOException;
+
 /**
  * Reads of one key keep failing while the bucket serves others. A server that verifies its own
  * checksums reports damage in this way.

@@ -1,33 +1,34 @@
 package dev.piton.s3;
 
-import java.net.URI;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.piton.bucket.Bucket;
+import dev.piton.bucket.S3Provider;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Collectors;
-import org.junit.jupiter.params.provider.MethodSource;
-import java.io.BufferedReader;
-import dev.piton.bucket.Bucket;
-import org.junit.jupiter.api.Timeout;
-import java.net.InetAddress;
+import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
-import java.net.ServerSocket;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.io.TempDir;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import java.io.InputStreamReader;
-import java.nio.file.Files;
-import java.util.Objects;
-import dev.piton.bucket.S3Provider;
-import java.net.Socket;
 import org.junit.jupiter.api.Test;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.io.IOException;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
 /** The responses of a scripted server on loopback. */
 @Timeout(120)
 class S3BucketTest {
@@ -84,7 +85,9 @@ class S3BucketTest {
         "<ListBucketResult><Prefix>d/</Prefix><IsTruncated>"
             + isTruncated
             + "</IsTruncated>"
-            + (token.isEmpty() ? "" : "<NextContinuationToken>" + token + "</NextContinuationToken>")
+            + (token.isEmpty()
+                ? ""
+                : "<NextContinuationToken>" + token + "</NextContinuationToken>")
             + Stream.of(keys)
                 .map(key -> "<Contents><Key>" + key + "</Key></Contents>")
                 .collect(Collectors.joining())

@@ -11,7 +11,6 @@ import dev.piton.store.storage.PackCatalog;
 import dev.piton.store.storage.SealedFile;
 import dev.piton.store.storage.SealedObjects;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -1,26 +1,28 @@
 package dev.piton.store;
 
-import java.util.Arrays;
-import java.util.Collections;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.piton.io.FileOperations;
-import dev.piton.store.storage.Storage;
-import java.io.IOException;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.nio.file.Path;
-import java.util.List;
-import dev.piton.store.archive.BucketOptions;
-import dev.piton.store.archive.BucketRestore;
-import java.time.Duration;
-import dev.piton.store.storage.WriteBuffer;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Files;
-import dev.piton.model.ChangesetId;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.api.Test;
+import static dev.piton.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static dev.piton.testing.Conditions.waitUntil;
+
+import dev.piton.io.FileOperations;
+import dev.piton.model.ChangesetId;
+import dev.piton.store.archive.BucketOptions;
+import dev.piton.store.archive.BucketRestore;
+import dev.piton.store.storage.Storage;
+import dev.piton.store.storage.WriteBuffer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** Backups and restores with a bucket that fails, or that returns less than it has. */
 class ArchiveFaultTest extends ArchiveTestBase {
   private void landSegments(int count) {
@@ -107,8 +109,8 @@ class ArchiveFaultTest extends ArchiveTestBase {
     cluster.changeLeader(0, 0);
     landFiles(1);
 
-    waitUntil(
-        () -> bucket.unreadableKeys.isEmpty() || listKeys("/checkpoints/").size() > checkpointCount);
+    waitUntil(() ->
+        bucket.unreadableKeys.isEmpty() || listKeys("/checkpoints/").size() > checkpointCount);
     waitUntilArchived();
     assertThat(restore(null)).isEqualTo(readLeaderState());
   }

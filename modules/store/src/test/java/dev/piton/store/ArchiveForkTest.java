@@ -1,13 +1,15 @@
 package dev.piton.store;
 
-import java.util.UUID;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.List;
-import java.io.IOException;
-import org.junit.jupiter.api.Test;
-import java.util.Random;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Random;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** The bucket after the stores have lost entries that it has. */
 class ArchiveForkTest extends ArchiveTestBase {
   private void assertRestoresAgreeWithLeader() throws IOException {

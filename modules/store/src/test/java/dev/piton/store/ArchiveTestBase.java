@@ -1,26 +1,28 @@
 package dev.piton.store;
 
-import java.util.UUID;
-import dev.piton.store.archive.Archiver;
-import java.io.UncheckedIOException;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
-import dev.piton.api.Policy;
+import static dev.piton.testing.Conditions.waitUntil;
+
 import dev.piton.api.FileEdit;
-import dev.piton.store.storage.Storage;
-import java.io.IOException;
-import java.nio.file.Path;
-import java.util.List;
+import dev.piton.api.Policy;
+import dev.piton.api.Tip;
+import dev.piton.store.archive.Archiver;
 import dev.piton.store.archive.BucketOptions;
 import dev.piton.store.archive.BucketRestore;
-import java.time.Duration;
-import org.junit.jupiter.api.Timeout;
-import org.jspecify.annotations.Nullable;
 import dev.piton.store.entry.UpdatePolicyCommand;
+import dev.piton.store.storage.Storage;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
-import dev.piton.api.Tip;
-import static dev.piton.testing.Conditions.waitUntil;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
 /** Gives each test an only store with a bucket. */
 @Timeout(300)
 abstract class ArchiveTestBase {
@@ -70,7 +72,8 @@ abstract class ArchiveTestBase {
 
   void revokeToken(String tokenId) {
     Policy policy = cluster.getLeader().getPolicy();
-    byte[] next = Policy.CODEC.encode(policy.withRevocations(policy.revocations().addTokenId(tokenId)));
+    byte[] next =
+        Policy.CODEC.encode(policy.withRevocations(policy.revocations().addTokenId(tokenId)));
     cluster.proposeEntry(new UpdatePolicyCommand(policy.version(), next).encode()).join();
   }
 

@@ -1,6 +1,5 @@
 package dev.piton.store;
 
-import java.util.Collections;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.consensus.CommittedEntry;
@@ -16,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

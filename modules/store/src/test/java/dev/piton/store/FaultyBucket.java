@@ -1,21 +1,21 @@
 package dev.piton.store;
 
-import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.io.ByteArrayInputStream;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.ConcurrentHashMap;
 import dev.piton.bucket.Bucket;
 import dev.piton.bucket.DirectoryBucket;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.SequenceInputStream;
 import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A directory that is down on demand, and whose writes fail at random, before or after their
@@ -127,7 +127,8 @@ final class FaultyBucket implements Bucket {
     byte[] content = getTarget().readBytes(key);
     InputStream closed = InputStream.nullInputStream();
     closed.close();
-    return new SequenceInputStream(new ByteArrayInputStream(content, 0, content.length / 2), closed);
+    return new SequenceInputStream(
+        new ByteArrayInputStream(content, 0, content.length / 2), closed);
   }
 
   @Override

@@ -1,26 +1,27 @@
 package dev.piton.store.archive;
 
-import java.util.List;
-import java.util.Comparator;
-import dev.piton.store.entry.UploadCommand;
 import dev.piton.api.Policy;
-import dev.piton.model.ObjectId;
-import dev.piton.store.entry.StoreCommand;
 import dev.piton.consensus.CommittedEntry;
-import dev.piton.store.entry.DraftCommand;
-import java.io.IOException;
-import java.util.Arrays;
-import java.util.Optional;
-import dev.piton.store.entry.AdvanceCommand;
 import dev.piton.consensus.ReplicatedLog;
-import dev.piton.store.entry.BeginHistoryCommand;
-import org.jspecify.annotations.Nullable;
-import dev.piton.model.StoredObject;
-import dev.piton.store.storage.Storage;
-import java.util.ArrayList;
-import dev.piton.model.ChangesetId;
 import dev.piton.model.Changeset;
+import dev.piton.model.ChangesetId;
 import dev.piton.model.CorruptDataException;
+import dev.piton.model.ObjectId;
+import dev.piton.model.StoredObject;
+import dev.piton.store.entry.AdvanceCommand;
+import dev.piton.store.entry.BeginHistoryCommand;
+import dev.piton.store.entry.DraftCommand;
+import dev.piton.store.entry.StoreCommand;
+import dev.piton.store.entry.UploadCommand;
+import dev.piton.store.storage.Storage;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Compares the end of an archived history with the leader's log and state. They differ after the
  * stores have lost committed entries: on an only store's old disk, or when main resumes from a
@@ -33,7 +34,9 @@ final class ArchiveComparison {
   enum Verdict {
     /** The leader's log has the bucket's last entries. */
     CONTINUED,
-    /** Nothing contradicts the leader, but its log has dropped those entries, or they are damaged. */
+    /**
+     * Nothing contradicts the leader, but its log has dropped those entries, or they are damaged.
+     */
     UNPROVEN,
     /** The bucket has an entry, a tip or a policy that the leader lacks. */
     DIVERGED
@@ -119,7 +122,8 @@ final class ArchiveComparison {
         StoredObject top = advance.lands().getLast().changesets().getLast();
         long sequence = Changeset.decode(top).getLandedSequence();
         if (isOnMain(top.id(), sequence)) {
-          lastSharedLand = new ArchivedHistory.ForkPoint(entry.index(), sequence, (ChangesetId) top.id());
+          lastSharedLand =
+              new ArchivedHistory.ForkPoint(entry.index(), sequence, (ChangesetId) top.id());
         } else if (!hasMatchedEntry && !hasSeenLand) {
           isDiverged = true; // A rejected batch looks the same. A needless fork loses nothing.
         }

@@ -1,7 +1,5 @@
 package dev.piton.store.archive;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BooleanSupplier;
 import dev.piton.api.Deadline;
 import dev.piton.api.Policy;
 import dev.piton.io.FileOperations;
@@ -18,6 +16,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

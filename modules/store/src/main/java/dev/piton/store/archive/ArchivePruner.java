@@ -2,7 +2,6 @@ package dev.piton.store.archive;
 
 import dev.piton.model.CorruptDataException;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;

@@ -1,18 +1,15 @@
 package dev.piton.store.archive;
 
-import java.util.function.LongConsumer;
 import dev.piton.api.Deadline;
 import dev.piton.model.CorruptDataException;
-import dev.piton.model.Decoder;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 
 /**

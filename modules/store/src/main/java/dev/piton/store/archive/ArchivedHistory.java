@@ -1,16 +1,14 @@
 package dev.piton.store.archive;
 
-import dev.piton.model.Changeset;
-import java.util.Collections;
-import dev.piton.bucket.UnreadableObjectException;
-import java.nio.file.NoSuchFileException;
-import dev.piton.model.ChangesetId;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.HistoryId;
 import dev.piton.api.Policy;
 import dev.piton.bucket.Bucket;
+import dev.piton.bucket.UnreadableObjectException;
 import dev.piton.consensus.CommittedEntry;
+import dev.piton.model.Changeset;
+import dev.piton.model.ChangesetId;
 import dev.piton.model.CorruptDataException;
 import dev.piton.model.Decoder;
 import dev.piton.model.Digest;
@@ -18,8 +16,10 @@ import dev.piton.model.Encoder;
 import dev.piton.pack.PackSet;
 import dev.piton.store.storage.SealedFile;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
@@ -35,8 +35,8 @@ import org.jspecify.annotations.Nullable;
  * The keys and values of one history. Numbers in keys are complemented, so that a listing starts
  * with the newest. Damaged, unreadable and missing values throw {@link CorruptDataException}.
  *
- * <p>After the stores have lost entries that the bucket has, they continue in the next <em>fork</em>
- * of the history, which shares no key with the earlier one and replaces it.
+ * <p>After the stores have lost entries that the bucket has, they continue in the next
+ * <em>fork</em> of the history, which shares no key with the earlier one and replaces it.
  */
 record ArchivedHistory(Bucket bucket, String name) {
   private static final int VERSION = 1;
@@ -161,12 +161,17 @@ record ArchivedHistory(Bucket bucket, String name) {
   void writeForkPoint(ForkPoint point) throws IOException {
     writeValue(
         name + "/fork/point",
-        output -> output.writeVarint(point.index()).writeVarint(point.sequence()).writeDigest(point.changeset().digest()));
+        output ->
+            output
+                .writeVarint(point.index())
+                .writeVarint(point.sequence())
+                .writeDigest(point.changeset().digest()));
   }
 
   ForkPoint readForkPoint() throws IOException {
     return findValue(
-            name + "/fork/point", input -> new ForkPoint(input.readVarint(), input.readVarint(), input.readChangesetId()))
+            name + "/fork/point",
+            input -> new ForkPoint(input.readVarint(), input.readVarint(), input.readChangesetId()))
         .orElse(ForkPoint.NONE);
   }
 

@@ -1,8 +1,7 @@
 package dev.piton.store.archive;
 
-import java.nio.file.Files;
-import dev.piton.bucket.UnreadableObjectException;
 import dev.piton.bucket.Bucket;
+import dev.piton.bucket.UnreadableObjectException;
 import dev.piton.model.CorruptDataException;
 import dev.piton.model.Digest;
 import dev.piton.store.storage.CheckpointFiles;
@@ -10,7 +9,7 @@ import dev.piton.store.storage.SealedFile;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.file.NoSuchFileException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.DigestInputStream;
 import java.security.MessageDigest;

@@ -1,7 +1,7 @@
 package dev.piton.store.archive;
 
-import dev.piton.bucket.RetryingBucket;
 import dev.piton.bucket.Bucket;
+import dev.piton.bucket.RetryingBucket;
 import java.io.IOException;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;

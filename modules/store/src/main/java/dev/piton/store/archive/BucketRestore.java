@@ -1,11 +1,9 @@
 package dev.piton.store.archive;
 
-import dev.piton.bucket.RetryingBucket;
-import java.util.Optional;
-import java.time.Duration;
 import dev.piton.api.Policy;
 import dev.piton.api.Tip;
 import dev.piton.bucket.Bucket;
+import dev.piton.bucket.RetryingBucket;
 import dev.piton.consensus.CommittedEntry;
 import dev.piton.consensus.CorruptLogException;
 import dev.piton.io.FileOperations;
@@ -22,13 +20,14 @@ import dev.piton.store.storage.Storage;
 import dev.piton.store.storage.StorageVerifier;
 import dev.piton.store.storage.WriteBuffer;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -125,7 +124,10 @@ public final class BucketRestore {
                     + String.join(", ", otherNames)));
   }
 
-  /** Uses no checkpoint after {@code maxIndex}, and adds the reasons of a failure to {@code problems}. */
+  /**
+   * Uses no checkpoint after {@code maxIndex}, and adds the reasons of a failure to {@code
+   * problems}.
+   */
   private Optional<Tip> tryRestore(
       ArchivedHistory source, long maxIndex, Path target, List<String> problems)
       throws IOException {
@@ -215,7 +217,8 @@ public final class BucketRestore {
     }
   }
 
-  private static void downloadFiles(ArchivedHistory source, List<ArchivedHistory.ArchivedFile> files, Path directory) {
+  private static void downloadFiles(
+      ArchivedHistory source, List<ArchivedHistory.ArchivedFile> files, Path directory) {
     Transfers.streamResults(
             files,
             CONCURRENT_FILE_COUNT,
@@ -231,7 +234,8 @@ public final class BucketRestore {
   }
 
   /** A restore of everything must reach {@code endIndex}. */
-  private void replayLog(ArchivedHistory source, Storage storage, long endIndex) throws IOException {
+  private void replayLog(ArchivedHistory source, Storage storage, long endIndex)
+      throws IOException {
     StoreStateMachine machine = new StoreStateMachine(storage, new StoreCounters(), _ -> {});
     ArchivedHistory.Chain chain = source.listChain(machine.getAppliedIndex());
     String gap =

@@ -22,7 +22,6 @@ import dev.piton.model.Encoder;
 import dev.piton.model.PitonException;
 import dev.piton.store.storage.SealedFile;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;

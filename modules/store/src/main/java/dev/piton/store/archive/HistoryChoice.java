@@ -1,13 +1,13 @@
 package dev.piton.store.archive;
 
-import java.util.Optional;
 import dev.piton.api.HistoryId;
-import java.util.function.Predicate;
 import dev.piton.bucket.Bucket;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 

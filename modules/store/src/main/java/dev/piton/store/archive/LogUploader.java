@@ -1,21 +1,19 @@
 package dev.piton.store.archive;
 
-import org.slf4j.LoggerFactory;
 import dev.piton.api.Deadline;
-import org.slf4j.Logger;
-import org.jspecify.annotations.Nullable;
-import java.time.Duration;
 import dev.piton.api.HistoryId;
 import dev.piton.api.Policy;
 import dev.piton.consensus.CommittedEntry;
 import dev.piton.consensus.ReplicatedLog;
-import dev.piton.model.CorruptDataException;
 import dev.piton.store.storage.Storage;
 import java.io.IOException;
-import java.util.Arrays;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Appends committed entries to the bucket during one leadership. It writes a segment only after the
@@ -175,9 +173,7 @@ final class LogUploader {
       if (entries.isEmpty()) {
         return false;
       }
-      var segment =
-          new ArchivedHistory.Segment(
-              runIndex, index, entries.getLast().index());
+      var segment = new ArchivedHistory.Segment(runIndex, index, entries.getLast().index());
       history.writeSegment(segment, entries);
       LOGGER.warn("replaced lost log entries of the bucket by key={}", history.formatKey(segment));
       index = segment.lastIndex();

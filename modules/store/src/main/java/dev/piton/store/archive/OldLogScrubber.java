@@ -1,20 +1,21 @@
 package dev.piton.store.archive;
 
-import java.util.Collections;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.List;
-import java.util.Comparator;
-import java.util.ArrayDeque;
-import org.slf4j.Logger;
-import java.io.IOException;
-import java.util.Map;
-import java.util.stream.LongStream;
-import java.time.Duration;
-import java.util.Deque;
-import org.slf4j.LoggerFactory;
-import java.util.ArrayList;
 import dev.piton.api.Deadline;
 import dev.piton.model.CorruptDataException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.LongStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Checks, during one leadership, what only a restore to an earlier sequence reads: the log before
  * the last checkpoint. A cycle reads all of it, one directory at a time. Not thread-safe.

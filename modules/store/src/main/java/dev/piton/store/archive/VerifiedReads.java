@@ -1,10 +1,11 @@
 package dev.piton.store.archive;
 
 import dev.piton.bucket.UnreadableObjectException;
-import java.nio.file.NoSuchFileException;
-import java.io.IOException;
-import dev.piton.model.CorruptDataException;
 import dev.piton.io.BlockingCalls;
+import dev.piton.model.CorruptDataException;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+
 /** Decides when an object of the bucket is damaged. */
 final class VerifiedReads {
   private VerifiedReads() {}

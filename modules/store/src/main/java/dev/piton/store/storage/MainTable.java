@@ -1,6 +1,5 @@
 package dev.piton.store.storage;
 
-import java.util.Optional;
 import dev.piton.api.ClusterVersion;
 import dev.piton.api.HistoryId;
 import dev.piton.api.LandResult;
@@ -11,6 +10,7 @@ import dev.piton.model.Digest;
 import dev.piton.model.Encoder;
 import dev.piton.model.PitonException;
 import java.util.HexFormat;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
