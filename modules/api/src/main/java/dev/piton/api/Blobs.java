@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
+import dev.piton.model.ErrorCode;
 import dev.piton.model.Manifest;
+import dev.piton.model.PitonException;
 import dev.piton.model.Text;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -71,6 +73,18 @@ public final class Blobs {
       throw new UncheckedIOException(e);
     }
     return output.toByteArray();
+  }
+
+  /** As {@link #readText}, with a placeholder for a message that is redacted. */
+  public static String readMessage(Repository repository, Text message) {
+    try {
+      return readText(repository, message);
+    } catch (PitonException e) {
+      if (e.getCode() != ErrorCode.REDACTED) {
+        throw e;
+      }
+      return Redactions.MESSAGE_PLACEHOLDER;
+    }
   }
 
   public static String readText(Repository repository, Text text) {

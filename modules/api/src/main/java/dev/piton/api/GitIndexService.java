@@ -9,6 +9,7 @@ import dev.piton.model.TreeId;
 import dev.piton.model.git.GitId;
 import dev.piton.model.git.GitIdList;
 import java.util.List;
+import java.util.function.BiFunction;
 
 /** {@link GitIndex} as calls of a service. */
 public record GitIndexService(Repository repository) implements GitIndex {
@@ -76,15 +77,29 @@ public record GitIndexService(Repository repository) implements GitIndex {
           OBJECT.toListCodec());
 
   /** Makes a node answer this service's calls from {@code index}. */
-  public static void addHandlers(ServiceRegistry registry, GitIndex index) {
-    registry.addHandler(READ_COMMIT, (_, changeset) -> index.readCommit(changeset));
+  public static void addHandlers(ServiceRegistry registry, GitIndex index, ObjectSource source) {
+    // A node needs each commit's parents, and checks the commits that it sends itself.
+    BiFunction<Caller, List<GitObject>, List<GitObject>> guard =
+        (caller, objects) -> {
+          if (!caller.token().isEmpty()) {
+            RedactedCommits.checkCommits(source, objects);
+          }
+          return objects;
+        };
     registry.addHandler(
-        READ_COMMITS, (_, range) -> limitObjects(index.readCommits(range.last(), range.count())));
+        READ_COMMIT,
+        (caller, changeset) ->
+            guard.apply(caller, List.of(index.readCommit(changeset))).getFirst());
+    registry.addHandler(
+        READ_COMMITS,
+        (caller, range) ->
+            guard.apply(caller, limitObjects(index.readCommits(range.last(), range.count()))));
     registry.addHandler(READ_COMMIT_IDS, (_, changesets) -> index.readCommitIds(changesets));
     registry.addHandler(READ_ID_LISTS, (_, trees) -> index.readIdLists(trees));
     registry.addHandler(
         FIND_OBJECTS,
-        (_, lookup) -> limitObjects(index.findObjects(lookup.ids(), lookup.absence())));
+        (caller, lookup) ->
+            guard.apply(caller, limitObjects(index.findObjects(lookup.ids(), lookup.absence()))));
   }
 
   /** A cache returns all that it holds, which only a response would copy. */

@@ -19,9 +19,14 @@ import org.jspecify.annotations.Nullable;
  * that it has seen of its history.
  *
  * @param rules in the order of their names
+ * @param log for the leader only; a node of release 0.7.0 drops it
  */
 public record Policy(
-    long version, Revocations revocations, List<TrustRule> rules, Redactions redactions) {
+    long version,
+    Revocations revocations,
+    List<TrustRule> rules,
+    Redactions redactions,
+    PolicyLog log) {
   public static final Policy EMPTY = new Policy(0, Revocations.NONE, List.of(), Redactions.NONE);
   public static final Codec<Policy> CODEC =
       new Codec<>(Policy::writeTo, Policy::readFrom).toMessageCodec();
@@ -33,6 +38,21 @@ public record Policy(
 
   public Policy {
     rules = rules.stream().sorted(Comparator.comparing(TrustRule::name)).toList();
+  }
+
+  public Policy(
+      long version, Revocations revocations, List<TrustRule> rules, Redactions redactions) {
+    this(version, revocations, rules, redactions, PolicyLog.EMPTY);
+  }
+
+  /** Records the change that produced this version, after those of {@code previous}. */
+  public Policy withLogEntry(Policy previous, long changeId, long targetHash) {
+    return new Policy(
+        version,
+        revocations,
+        rules,
+        redactions,
+        previous.log.addEntry(new PolicyLog.Entry(version, changeId, targetHash)));
   }
 
   /** Returns null unless the token of {@code caller} is revoked. */
@@ -112,16 +132,19 @@ public record Policy(
                     || !other.hasDroppedRule(
                         new TokenInfo.RuleVersion(rule.name(), rule.version())))
             .toList();
-    return equals(new Policy(version, newRevocations, newRules, newRedactions))
+    return equals(new Policy(version, newRevocations, newRules, newRedactions, log))
         ? this
         : new Policy(Math.max(version, other.version) + 1, newRevocations, newRules, newRedactions);
   }
 
-  /** Replaces a rule of the same name, whose tokens stay valid only if just its keys differ. */
+  /** Replaces a rule of the same name, whose tokens stay valid only if it just gains keys. */
   public Policy withRule(TrustRule rule) {
     TrustRule old = findRule(rule.name());
     boolean isSameRule =
-        old != null && old.condition().equals(rule.condition()) && old.grant().equals(rule.grant());
+        old != null
+            && old.condition().equals(rule.condition())
+            && old.grant().equals(rule.grant())
+            && rule.hasKeysOf(old);
     List<TrustRule> newRules = new ArrayList<>(withoutRule(rule.name()).rules());
     newRules.add(rule.withVersion(isSameRule ? requireNonNull(old).version() : version + 1));
     return new Policy(version + 1, revocations, newRules, redactions);
@@ -138,6 +161,9 @@ public record Policy(
   private void writeTo(Encoder encoder) {
     revocations.writeTo(encoder.writeVarint(version));
     redactions.writeTo(encoder.writeList(rules, TrustRule.CODEC.writer()));
+    if (!log.entries().isEmpty()) {
+      log.writeTo(encoder);
+    }
   }
 
   private static Policy readFrom(Decoder decoder) {
@@ -145,6 +171,7 @@ public record Policy(
         decoder.readVarint(),
         Revocations.readFrom(decoder),
         decoder.readList(TrustRule.CODEC.reader()),
-        Redactions.readFrom(decoder));
+        Redactions.readFrom(decoder),
+        decoder.hasRemaining() ? PolicyLog.readFrom(decoder) : PolicyLog.EMPTY);
   }
 }

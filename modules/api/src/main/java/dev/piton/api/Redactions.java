@@ -1,6 +1,7 @@
 package dev.piton.api;
 
 import dev.piton.model.BlobId;
+import dev.piton.model.BlobRef;
 import dev.piton.model.Decoder;
 import dev.piton.model.Encoder;
 import dev.piton.model.ErrorCode;
@@ -10,6 +11,7 @@ import dev.piton.model.ObjectId;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
+import dev.piton.model.Text;
 import dev.piton.model.TreeValue;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -18,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Redactions {
   static final Redactions NONE = new Redactions(Map.of(), 0);
+
+  /** Stands for a changeset's message whose blob is redacted. */
+  public static final String MESSAGE_PLACEHOLDER = "(redacted)\n";
 
   private static final int FILTER_BITS_PER_OBJECT = 64;
 
@@ -131,19 +137,27 @@ public final class Redactions {
     }
   }
 
-  /**
-   * Returns a sink that throws REDACTED in place of a redacted object; {@code sink} itself if there
-   * is none.
-   */
-  public Consumer<StoredObject> guardSink(Consumer<StoredObject> sink) {
-    if (isEmpty()) {
-      return sink;
+  /** A long message is a blob, so it may be redacted too. */
+  public boolean isRedacted(Text message) {
+    return message instanceof Text.Stored(BlobRef blob) && isRedacted(blob.id());
+  }
+
+  /** Throws REDACTED. */
+  public void checkMessage(Text message) {
+    if (message instanceof Text.Stored(BlobRef blob) && isRedacted(blob.id())) {
+      throw new PitonException(
+          ErrorCode.REDACTED, "a changeset's message is blob=" + blob.id() + ", which is redacted");
     }
+  }
+
+  /** Returns a sink that throws REDACTED in place of an object that {@code current} then has. */
+  public static Consumer<StoredObject> guardSink(
+      Supplier<Redactions> current, Consumer<StoredObject> sink) {
     // A source chooses by the type of its sink whether to build frames.
     return sink instanceof ObjectFrames.Sink
-        ? new GuardedSink(sink)
+        ? new GuardedSink(current, sink)
         : object -> {
-          checkObject(object.id());
+          current.get().checkObject(object.id());
           sink.accept(object);
         };
   }
@@ -157,26 +171,28 @@ public final class Redactions {
             event.objects().stream().filter(object -> !isRedacted(object.id())).toList());
   }
 
-  private final class GuardedSink implements ObjectFrames.Sink {
-    private final Consumer<StoredObject> sink;
-
-    GuardedSink(Consumer<StoredObject> sink) {
-      this.sink = sink;
+  private void checkFrames(byte[] frames, int length) {
+    if (isEmpty()) {
+      return;
     }
+    for (int offset = 0; offset < length; offset = ObjectFrames.findEnd(frames, offset)) {
+      if (filter.get(getFilterIndex(frames, offset))) {
+        checkObject(ObjectId.fromKey(frames, offset));
+      }
+    }
+  }
 
+  private record GuardedSink(Supplier<Redactions> current, Consumer<StoredObject> sink)
+      implements ObjectFrames.Sink {
     @Override
     public void accept(StoredObject object) {
-      checkObject(object.id());
+      current.get().checkObject(object.id());
       sink.accept(object);
     }
 
     @Override
     public void acceptFrames(byte[] frames, int length) {
-      for (int offset = 0; offset < length; offset = ObjectFrames.findEnd(frames, offset)) {
-        if (filter.get(getFilterIndex(frames, offset))) {
-          checkObject(ObjectId.fromKey(frames, offset));
-        }
-      }
+      current.get().checkFrames(frames, length);
       ObjectFrames.sendFrames(frames, length, sink);
     }
   }

@@ -9,6 +9,8 @@ import dev.piton.model.RepositoryPath;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,9 @@ public record TrustRule(
   private static final Pattern LOOPBACK_URL =
       Pattern.compile(
           "http://(localhost|127(\\.[0-9]{1,3}){3}|\\[::1])(:[0-9]{1,5})?(/[^?#\\s]*)?");
+
+  /** One key of a set as {@code trust add} formats it, which nests no further object. */
+  private static final Pattern KEY_OBJECT = Pattern.compile("\\{[^{}]*}");
 
   /** Leaves space for the other claims and the signer's certificate in a token. */
   private static final int MAX_PATH_BYTES = 2000;
@@ -110,6 +115,18 @@ public record TrustRule(
       throw PitonException.invalidRequest(
           parameter + "=" + PitonException.quoteValue(value) + " " + defect);
     }
+  }
+
+  /** Returns whether this rule trusts every key that {@code other} does. */
+  boolean hasKeysOf(TrustRule other) {
+    if (keySet == null || other.keySet == null) {
+      return Objects.equals(keySet, other.keySet);
+    }
+    return KEY_OBJECT
+        .matcher(other.keySet)
+        .results()
+        .map(MatchResult::group)
+        .allMatch(keySet::contains);
   }
 
   TrustRule withVersion(long newVersion) {

@@ -29,7 +29,8 @@ class RedactionsTest {
       Redactions redactions = new Redactions(Map.of((BlobId) secret.id(), List.of()), 0);
       List<ObjectId> received = new ArrayList<>();
       Consumer<StoredObject> sink =
-          redactions.guardSink(
+          Redactions.guardSink(
+              () -> redactions,
               new ObjectFrames.Sink() {
                 @Override
                 public void accept(StoredObject object) {

@@ -95,7 +95,7 @@ public abstract sealed class CacheRepository implements Repository, AutoCloseabl
     mainReader = new MainReader(upstream, tips, objects);
     drafts = new CacheDrafts(upstream);
     gitIndex = new CachedGitIndex(upstream, memoryBytes);
-    GitIndexService.addHandlers(services, gitIndex);
+    GitIndexService.addHandlers(services, gitIndex, this);
     new CachedRefs(upstream).addHandlers(services);
     changesetsBySequence = new ResultCache<>(memoryBytes / 256, (_, _) -> SMALL_RESULT_BYTES);
     changesetsByGitCommit = new ResultCache<>(memoryBytes / 1024, (_, _) -> SMALL_RESULT_BYTES);
@@ -182,18 +182,21 @@ public abstract sealed class CacheRepository implements Repository, AutoCloseabl
 
   @Override
   public void fetch(List<Want> wants, Consumer<StoredObject> sink) {
-    fetcher.fetch(wants, getPolicy().redactions().guardSink(sink));
+    fetcher.fetch(wants, policies.guardSink(sink));
   }
 
   @Override
   public void resumeFetch(List<Want> wants, long skipCount, Consumer<StoredObject> sink) {
-    fetcher.resumeFetch(wants, skipCount, getPolicy().redactions().guardSink(sink));
+    fetcher.resumeFetch(wants, skipCount, policies.guardSink(sink));
   }
 
   @Override
   public StoredObject readObject(ObjectId id) {
     getPolicy().redactions().checkObject(id);
-    return fetcher.readObject(id).object();
+    StoredObject object = fetcher.readObject(id).object();
+    // A miss can wait longer than a redaction takes to arrive.
+    getPolicy().redactions().checkObject(id);
+    return object;
   }
 
   @Override

@@ -52,6 +52,8 @@ final class SystemdUnit {
       NodeSpec node, NodeDirectory directory, @Nullable BucketConfig bucket) {
     StringBuilder text = new StringBuilder();
     text.append(formatWritable("StateDirectory", STATE_ROOT, node.dataDirectory()));
+    // systemd resets the mode at each start. The node itself takes the rest of others' access.
+    text.append("StateDirectoryMode=0711\n");
     if (node.role() == Role.STORE) {
       // With "-", the unit also starts if a copy has omitted the empty directory.
       text.append("ReadWritePaths=\"-")

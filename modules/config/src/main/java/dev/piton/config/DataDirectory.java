@@ -21,6 +21,7 @@ public final class DataDirectory implements AutoCloseable {
   private static final String MARKER_COPY_NAME = "format-copy.toml";
   private static final String STORE_NAME = "store";
   private static final String CACHE_NAME = "cache";
+  private static final int STICKY_BIT = 01000;
 
   private final Path stateDirectory;
   private final FileChannel lockChannel;
@@ -31,7 +32,38 @@ public final class DataDirectory implements AutoCloseable {
   }
 
   public static DataDirectory open(NodeConfig config) throws IOException {
-    return open(config.dataDirectory(), config.role(), config.epoch());
+    DataDirectory opened = open(config.dataDirectory(), config.role(), config.epoch());
+    Path socket = config.listeners().socket();
+    restrictAccess(
+        config.dataDirectory(),
+        socket != null
+            && socket
+                .toAbsolutePath()
+                .normalize()
+                .startsWith(config.dataDirectory().toAbsolutePath().normalize()));
+    return opened;
+  }
+
+  /** Creates {@code stateDirectory} if it is absent, and makes it private to this user. */
+  public static void createStateDirectory(Path stateDirectory) throws IOException {
+    FileOperations.createDirectory(stateDirectory);
+    restrictAccess(stateDirectory, false);
+  }
+
+  /**
+   * Takes other users' access to {@code directory}, unless it is shared like /tmp. With {@code
+   * hasSocket} they keep the right to traverse it.
+   */
+  private static void restrictAccess(Path directory, boolean hasSocket) {
+    try {
+      int mode = (int) Files.getAttribute(directory, "unix:mode") & 07777;
+      int restrictedMode = mode & (hasSocket ? ~066 : ~077);
+      if ((mode & STICKY_BIT) == 0 && restrictedMode != mode) {
+        Files.setAttribute(directory, "unix:mode", restrictedMode);
+      }
+    } catch (IOException _) {
+      // A volume's root may belong to another user. The state directory has its own mode.
+    }
   }
 
   /**
@@ -58,7 +90,8 @@ public final class DataDirectory implements AutoCloseable {
         repairMarker(directory.resolve(MARKER_NAME), epoch);
         repairMarker(directory.resolve(MARKER_COPY_NAME), epoch);
       }
-      return new DataDirectory(Files.createDirectories(stateDirectory), lockChannel);
+      createStateDirectory(stateDirectory);
+      return new DataDirectory(stateDirectory, lockChannel);
     } catch (IOException | RuntimeException e) {
       lockChannel.close();
       throw e;

@@ -168,7 +168,7 @@ public final class DraftRewriter implements Rewrites {
           "the revert of changeset=" + id + " changes nothing in " + onto);
     }
     String title =
-        Blobs.readText(repository, changeset.description().message())
+        Blobs.readMessage(repository, changeset.description().message())
             .lines()
             .findFirst()
             .orElse("");

@@ -121,6 +121,11 @@ final class FuseSession {
     }
   }
 
+  /** Returns false once the kernel has ended the connection. */
+  boolean isOpen() {
+    return userCount.get() > 0;
+  }
+
   int getNodeCount() {
     return nodes.getNodeCount();
   }

@@ -6,8 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.piton.api.Deadline;
 import dev.piton.api.JobScheduler;
 import dev.piton.api.ObjectSource;
-import dev.piton.api.Redactions;
-import dev.piton.model.BlobId;
+import dev.piton.api.Policy;
 import dev.piton.model.Changeset;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
@@ -21,7 +20,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -39,6 +37,7 @@ import org.slf4j.LoggerFactory;
 public final class MountService {
   private static final Logger LOG = LoggerFactory.getLogger(MountService.class);
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration POLICY_INTERVAL = Duration.ofMillis(500);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(11);
 
   /** Without a spare core, reading ahead only adds the files that the job would have skipped. */
@@ -234,23 +233,32 @@ public final class MountService {
     newSession.startReaders();
     session = newSession;
     executor.execute(() -> sendHeartbeats(connection, newSession));
+    executor.execute(() -> enforceRedactions(newSession));
     LOG.info("serving mounts, with node_count={}", nodes.getNodeCount());
   }
 
-  /**
-   * Without them, the helper fails the requests that this process leaves unanswered. Each also
-   * applies new redactions to the page cache.
-   */
+  /** Applies each policy to the page cache, for as long as mounts use {@code ownSession}. */
+  private void enforceRedactions(FuseSession ownSession) {
+    // Compared by version, since a blob can be read between an unredaction and the next redaction.
+    Policy enforced = Policy.EMPTY;
+    while (ownSession.isOpen()) {
+      Policy policy = getSource().files().getPolicy();
+      if (policy.version() != enforced.version()
+          || !policy.redactions().equals(enforced.redactions())) {
+        enforced = policy;
+        if (!policy.redactions().isEmpty()) {
+          executor.execute(() -> ownSession.dropPages(policy.redactions()));
+        }
+      }
+      Deadline.after(POLICY_INTERVAL).sleepUntilExpired();
+    }
+  }
+
+  /** Without them, the helper fails the requests that this process leaves unanswered. */
   private void sendHeartbeats(HelperConnection connection, FuseSession ownSession) {
-    Set<BlobId> droppedBlobs = Set.of();
     try (connection) {
       while (true) {
         connection.sendHeartbeat();
-        Redactions redactions = getSource().files().getRedactions();
-        if (!redactions.getBlobIds().equals(droppedBlobs)) {
-          droppedBlobs = redactions.getBlobIds();
-          executor.execute(() -> ownSession.dropPages(redactions));
-        }
         Deadline.after(HEARTBEAT_INTERVAL).sleepUntilExpired();
       }
     } catch (IOException e) {

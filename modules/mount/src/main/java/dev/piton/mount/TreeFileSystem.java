@@ -1,6 +1,7 @@
 package dev.piton.mount;
 
 import dev.piton.api.ObjectSource;
+import dev.piton.api.Policy;
 import dev.piton.api.Redactions;
 import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
@@ -187,8 +188,12 @@ final class TreeFileSystem {
     }
   }
 
-  Redactions getRedactions() {
-    return objects.getPolicy().redactions();
+  Policy getPolicy() {
+    return objects.getPolicy();
+  }
+
+  private Redactions getRedactions() {
+    return getPolicy().redactions();
   }
 
   private byte[] readChunk(BlobRef blob, int index) {

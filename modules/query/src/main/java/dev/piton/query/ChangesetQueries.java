@@ -76,7 +76,7 @@ final class ChangesetQueries {
     String guardedPaths = Blobs.readText(repository, description.requireUnchanged());
     RequestContext.getCurrent()
         .holdMemory(heldBytes + PATH_BYTES * guardedPaths.chars().filter(c -> c == 0).count());
-    String message = Blobs.readText(repository, description.message());
+    String message = Blobs.readMessage(repository, description.message());
     // Last, so that a slow optional lookup cannot use up the deadline of a required read.
     String gitId = commitLookup.get().map(commit -> commit.id().toString()).orElse(null);
     DraftStatus status = statusLookup.get().flatMap(list -> list.stream().findFirst()).orElse(null);

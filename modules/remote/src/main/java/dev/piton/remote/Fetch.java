@@ -208,7 +208,8 @@ final class Fetch implements Closeable {
           ? e
           : new PitonException(
               ErrorCode.REDACTED,
-              e.getMessage() + "; leave that version out with --depth or --filter=blob:none",
+              e.getMessage()
+                  + "; leave that version out with --depth or, for a file, --filter=blob:none",
               e);
     }
     if (hasSideBand) {

@@ -48,6 +48,7 @@ final class ApiServer implements AutoCloseable {
   private final ApiHandler handler;
   private final HttpServer http;
   private final AuditLog auditLog;
+  private final AccessSweeper sweeper;
   private volatile Backend backend;
   private List<Route> routes;
   private List<Meter> backendMeters = List.of();
@@ -78,6 +79,7 @@ final class ApiServer implements AutoCloseable {
             "region",
             Integer.toString(config.region()));
     Authenticator authenticator = createAuthenticator();
+    backend.setTokenCheck(authenticator::checkToken);
     routes = createRoutes();
     admission = AdmissionController.start(limits);
     NodeMetrics.addProcessMetrics(registry, meters);
@@ -115,6 +117,7 @@ final class ApiServer implements AutoCloseable {
       admission.close();
       throw e;
     }
+    sweeper = new AccessSweeper(handler);
   }
 
   /** Serves later requests from {@code newBackend}, without closing a connection. */
@@ -182,13 +185,10 @@ final class ApiServer implements AutoCloseable {
   @Override
   public void close() {
     http.close();
+    sweeper.close();
     admission.close();
     auditLog.close();
     registry.close();
-  }
-
-  void abortRevokedRequests() {
-    handler.abortRevokedRequests();
   }
 
   void abortOverdueRequests(Duration diskStallTime) {

@@ -1,5 +1,6 @@
 package dev.piton.server;
 
+import dev.piton.api.Caller;
 import dev.piton.api.FeedSource;
 import dev.piton.api.HistoryId;
 import dev.piton.api.Repository;
@@ -19,6 +20,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What differs between a store and a cache. Thread-safe. */
@@ -71,10 +73,11 @@ interface Backend extends AutoCloseable {
 
   /** Returns the time by which tokens expire. The local clock alone is no proof of an expiry. */
   default TimeBounds getTimeBounds() {
-    return findClusterTime()
-        .map(TimeBounds::of)
-        .orElseGet(() -> new TimeBounds(Instant.MIN, Instant.now()));
+    return TimeBounds.of(Instant.now());
   }
+
+  /** Gives a store the check of a writer's token, which it repeats as it orders each write. */
+  default void setTokenCheck(Consumer<Caller> check) {}
 
   /** Returns the client of the next tier, or null on a store. */
   default @Nullable PitonClient findUpstream() {

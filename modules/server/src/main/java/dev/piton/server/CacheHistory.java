@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.piton.api.HistoryId;
 import dev.piton.client.transport.HistoryTracker;
+import dev.piton.config.DataDirectory;
 import dev.piton.io.FileOperations;
 import dev.piton.server.http.ServedHistory;
 import java.io.IOException;
@@ -60,7 +61,7 @@ final class CacheHistory implements ServedHistory, HistoryTracker {
     Path file = stateDirectory.resolveSibling(FILE_NAME);
     if (!replacementId.isNone()) {
       FileOperations.deleteRecursively(stateDirectory);
-      FileOperations.createDirectory(stateDirectory);
+      DataDirectory.createStateDirectory(stateDirectory);
       writeRecord(file, epoch, replacementId);
     }
     CacheHistory history =

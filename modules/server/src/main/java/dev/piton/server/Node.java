@@ -334,7 +334,6 @@ public final class Node {
         return;
       } catch (TimeoutException _) {
         server.abortOverdueRequests(backend.getDiskStallTime());
-        server.abortRevokedRequests();
         tokenKeys.saveRevocations();
         backend.runPeriodicTasks();
         reloadPeers(backend::updatePeers);

@@ -23,7 +23,7 @@ final class RecordFile {
   }
 
   static void writeText(Path file, String text) throws IOException {
-    AtomicFiles.writeText(file, appendChecksum(text), AtomicFiles.PUBLIC);
+    AtomicFiles.writeText(file, appendChecksum(text), AtomicFiles.PRIVATE);
   }
 
   private static String appendChecksum(String text) {

@@ -1,14 +1,17 @@
 package dev.piton.server;
 
+import dev.piton.api.Caller;
 import dev.piton.api.FeedSource;
 import dev.piton.api.Repository;
 import dev.piton.client.HttpTransport;
+import dev.piton.config.DataDirectory;
 import dev.piton.config.NodeConfig;
 import dev.piton.consensus.LogStatus;
 import dev.piton.consensus.ReplicatedLog;
 import dev.piton.consensus.ReplicatedLogOptions;
 import dev.piton.consensus.jraft.Replica;
 import dev.piton.io.FileOperations;
+import dev.piton.security.TimeBounds;
 import dev.piton.server.access.TokenExchange;
 import dev.piton.server.backup.BackupEndpoint;
 import dev.piton.server.backup.CompactionEndpoint;
@@ -105,7 +108,7 @@ final class StoreBackend implements Backend {
     AtomicBoolean mayBeginLog = new AtomicBoolean();
     ReplicatedLogOptions logOptions =
         StoreSettings.createLogOptions(config, stateDirectory, mayBeginLog::get);
-    FileOperations.createDirectory(stateDirectory);
+    DataDirectory.createStateDirectory(stateDirectory);
     Path checkpointsDirectory = StoreSettings.getCheckpointsDirectory(stateDirectory);
     FileOperations.deleteRecursively(checkpointsDirectory); // Left by a crash.
     Files.createDirectories(checkpointsDirectory);
@@ -163,6 +166,20 @@ final class StoreBackend implements Backend {
   @Override
   public Optional<Instant> findClusterTime() {
     return store.getLog().findMajorityTime();
+  }
+
+  /** Without a majority's time, any of the known clocks may be the right one. */
+  @Override
+  public TimeBounds getTimeBounds() {
+    return findClusterTime()
+        .map(TimeBounds::of)
+        .orElseGet(() ->
+            new TimeBounds(Instant.MIN, store.getLog().findLatestTime().orElseGet(Instant::now)));
+  }
+
+  @Override
+  public void setTokenCheck(Consumer<Caller> check) {
+    store.getPolicies().setTokenCheck(check);
   }
 
   @Override

@@ -154,7 +154,7 @@ final class ReplicatedStore implements Store {
     gitReplica = new GitReplica(storage, logClient, router, gitFollower, gitComparison);
     gitReplica.addHandlers(services.getRegistry());
     gitIndex = new ReplicaGitIndex(replica, gitReplica);
-    gitIndex.addHandlers(services.getRegistry());
+    gitIndex.addHandlers(services.getRegistry(), this);
     lander.addHandlers(services.getRegistry(), gitIndex);
     services.getRegistry().addHandler(ChangeRecord.READ, (_, ids) -> drafts.readChanges(ids));
     archiver =
@@ -289,8 +289,7 @@ final class ReplicatedStore implements Store {
   public void fetch(List<Want> wants, Consumer<StoredObject> sink) {
     replica.fetch(
         wants,
-        getPolicy()
-            .redactions()
+        getPolicies()
             .guardSink(object -> {
               counters.fetchedObjects.increment();
               sink.accept(object);

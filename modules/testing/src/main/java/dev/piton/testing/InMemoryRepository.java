@@ -81,7 +81,7 @@ public class InMemoryRepository implements Repository, FeedSource {
   public InMemoryRepository() {
     objects.storeObject(Tree.EMPTY.toObject());
     objects.storeObject(Changeset.GENESIS.toObject());
-    gitIndex.addHandlers(services);
+    gitIndex.addHandlers(services, this);
     services.addHandler(ChangeRecord.READ, (_, ids) -> drafts.readChanges(ids));
     services.addHandler(KeyLookups.FIND_DRAFT, drafts::findDraft);
     services.addHandler(KeyLookups.FIND_LAND, this::findLand);

@@ -7,6 +7,7 @@ import dev.piton.api.Deadline;
 import dev.piton.api.GitIndex;
 import dev.piton.api.GitIndexService;
 import dev.piton.api.GitObject;
+import dev.piton.api.ObjectSource;
 import dev.piton.api.Repository;
 import dev.piton.api.RequestContext;
 import dev.piton.api.ServiceRegistry;
@@ -69,8 +70,9 @@ public final class ReplicaGitIndex implements GitIndex {
     this.replica = replica;
   }
 
-  public void addHandlers(ServiceRegistry registry) {
-    GitIndexService.addHandlers(registry, this);
+  /** {@code source} has the node's policy. */
+  public void addHandlers(ServiceRegistry registry, ObjectSource source) {
+    GitIndexService.addHandlers(registry, this, source);
     registry.addHandler(GitArchive.LIST_MISSING, (_, query) -> listMissing(query));
     registry.addHandler(GitArchive.READ_TREE_ID, (_, changeset) -> awaitCommit(changeset).tree());
     registry.addHandler(GitArchive.FIND_EXACT_COMMIT, (_, changeset) -> findExactCommit(changeset));

@@ -1,7 +1,10 @@
 package dev.piton.api.policy;
 
+import dev.piton.api.Caller;
 import dev.piton.api.Deadline;
 import dev.piton.api.Policy;
+import dev.piton.api.Redactions;
+import dev.piton.model.StoredObject;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -12,6 +15,28 @@ public final class PolicyHolder {
 
   private volatile State state = new State(Policy.EMPTY, new CompletableFuture<>());
   private Consumer<Policy> recorder = _ -> {};
+  private volatile Consumer<Caller> tokenCheck = _ -> {};
+
+  /** {@code check} throws if the caller's token has expired, or its signing key is revoked. */
+  public void setTokenCheck(Consumer<Caller> check) {
+    tokenCheck = check;
+  }
+
+  /** Throws unless {@code caller} may write now, under {@code policy}. */
+  public void checkWriter(Caller caller, Policy policy) {
+    policy.checkNotRevoked(caller);
+    if (caller.info() != null) {
+      tokenCheck.accept(caller);
+    }
+  }
+
+  /**
+   * Returns a sink that throws REDACTED in place of an object that is redacted when its turn comes,
+   * since a fetch can outlast a change of the policy.
+   */
+  public Consumer<StoredObject> guardSink(Consumer<StoredObject> sink) {
+    return Redactions.guardSink(() -> getPolicy().redactions(), sink);
+  }
 
   public Policy getPolicy() {
     return state.policy();

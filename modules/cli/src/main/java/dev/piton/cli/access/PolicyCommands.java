@@ -2,6 +2,7 @@ package dev.piton.cli.access;
 
 import dev.piton.api.Policy;
 import dev.piton.api.ServiceMethod;
+import dev.piton.api.policy.PolicyChange;
 import dev.piton.api.policy.PolicyService;
 import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.JsonOption;
@@ -19,7 +20,8 @@ final class PolicyCommands {
   /** Prints nothing unless {@code json} is enabled. */
   static <Q> void changePolicy(
       Invocation invocation, ServiceMethod<Q, Policy> method, Q request, JsonOption json) {
-    Policy policy = method.call(invocation.getClient(), invocation.getCaller(), request);
+    Policy policy =
+        PolicyChange.changePolicy(invocation.getClient(), invocation.getCaller(), method, request);
     if (json.isEnabled()) {
       invocation.getStdout().printJson(new Changed(policy.version()));
     }

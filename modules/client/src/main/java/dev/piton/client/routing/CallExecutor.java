@@ -39,7 +39,8 @@ public final class CallExecutor {
           Rpc.CREATE_DRAFT_BUNDLE.path(),
           Rpc.UPDATE_DRAFTS.path(),
           "/v1/rebase",
-          "/v1/revert");
+          "/v1/revert",
+          "/v1/cherry-pick");
 
   /** Consumes a successful response. An IOException counts as a failed attempt. */
   private interface ResponseReader<T> {

@@ -2,6 +2,7 @@ package dev.piton.query.read;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.piton.api.Blobs;
 import dev.piton.api.HistoryEntry;
 import dev.piton.api.Repository;
 import dev.piton.api.RequestContext;
@@ -10,7 +11,9 @@ import dev.piton.api.query.LogEntry;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Description;
+import dev.piton.model.ErrorCode;
 import dev.piton.model.FileMode;
+import dev.piton.model.PitonException;
 import dev.piton.model.StoredObject;
 import dev.piton.model.Text;
 import dev.piton.model.TreeValue;
@@ -78,16 +81,33 @@ public final class LogEntries {
     BlobPrefetcher blobs = new BlobPrefetcher(repository, longMessages.stream());
     List<Header> batch = headers.subList(0, count);
     Map<ChangesetId, String> proposers = proposerReader.apply(batch);
-    return batch.stream().map(header -> toEntry(header, proposers.get(header.id), blobs)).toList();
+    return batch.stream()
+        .map(header ->
+            toEntry(
+                header,
+                proposers.get(header.id),
+                readMessage(repository, header.changeset.description().message(), blobs)))
+        .toList();
   }
 
-  private static LogEntry toEntry(Header header, @Nullable String proposer, BlobPrefetcher blobs) {
+  private static String readMessage(Repository repository, Text message, BlobPrefetcher blobs) {
+    try {
+      return switch (message) {
+        case Text.Inline inline -> inline.value();
+        case Text.Stored stored -> new String(blobs.readBytes(stored.blob()), UTF_8);
+      };
+    } catch (PitonException e) {
+      if (e.getCode() != ErrorCode.REDACTED) {
+        throw e;
+      }
+      // Any message of the prefetched batch may be the redacted one.
+      return Blobs.readMessage(repository, message);
+    }
+  }
+
+  private static LogEntry toEntry(Header header, @Nullable String proposer, String message) {
     Description description = header.changeset.description();
-    String message =
-        switch (description.message()) {
-          case Text.Inline inline -> inline.value();
-          case Text.Stored stored -> new String(blobs.readBytes(stored.blob()), UTF_8);
-        };
+
     return new LogEntry(
         header.id,
         header.changeset.sequence(),

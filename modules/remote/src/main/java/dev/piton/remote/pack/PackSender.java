@@ -3,6 +3,7 @@ package dev.piton.remote.pack;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.GitObject;
+import dev.piton.api.RedactedCommits;
 import dev.piton.api.Repository;
 import dev.piton.api.Want;
 import dev.piton.model.BlobDecoder;
@@ -27,6 +28,7 @@ public final class PackSender {
   public static final int BUFFER_BYTES = 128 << 10;
 
   private static final int BATCH_BLOB_COUNT = 2048;
+  private static final int BATCH_COMMIT_COUNT = 1024;
 
   private final TreeBatches batches;
   private final Repository repository;
@@ -57,8 +59,16 @@ public final class PackSender {
   }
 
   private void writeObjects() throws IOException {
-    for (CommitNode commit : selection.getCommits().reversed()) {
-      writer.writeObject(GitType.COMMIT, commit.commit().content(), true);
+    List<CommitNode> commits = selection.getCommits().reversed();
+    for (int start = 0; start < commits.size(); start += BATCH_COMMIT_COUNT) {
+      List<GitObject.Commit> batch =
+          commits.subList(start, Math.min(commits.size(), start + BATCH_COMMIT_COUNT)).stream()
+              .map(CommitNode::commit)
+              .toList();
+      RedactedCommits.checkCommits(repository, batch);
+      for (GitObject.Commit commit : batch) {
+        writer.writeObject(GitType.COMMIT, commit.content(), true);
+      }
     }
     selection.getBloblessTrees().writeTrees(writer);
     List<TreePlan> plans = selection.getTreePlans();

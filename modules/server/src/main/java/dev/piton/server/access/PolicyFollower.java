@@ -3,6 +3,7 @@ package dev.piton.server.access;
 import dev.piton.api.Policy;
 import dev.piton.api.ServiceMethod;
 import dev.piton.api.ServiceRegistry;
+import dev.piton.api.policy.PolicyChange;
 import dev.piton.api.policy.PolicyHolder;
 import dev.piton.api.policy.PolicyService;
 import dev.piton.client.HttpRepository;
@@ -44,6 +45,7 @@ public final class PolicyFollower implements AutoCloseable {
     this.policies = policies;
     PolicyService.addFollowerHandlers(registry, policies);
     PolicyService.CHANGES.forEach(method -> addChangeHandler(registry, method));
+    addChangeHandler(registry, PolicyChange.APPLY);
     for (int index = 0; index < (isHost ? HOST_POLL_COUNT : 1); index++) {
       threads.add(Thread.ofPlatform().name("policy-follower").daemon().start(this::followUpstream));
     }

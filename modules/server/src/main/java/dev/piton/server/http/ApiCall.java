@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Caller;
 import dev.piton.api.LandResult;
-import dev.piton.api.Policy;
 import dev.piton.api.RequestContext;
 import dev.piton.api.RequestWaits;
 import dev.piton.client.protocol.ErrorBody;
@@ -21,10 +20,8 @@ import dev.piton.server.admission.Ticket;
 import dev.piton.server.http.ConnectionAccount.Peer;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HexFormat;
-import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
@@ -50,8 +47,6 @@ final class ApiCall implements AdmissionRequest {
   /** Lets a request that is not blocked send its own error. */
   private static final Duration DEADLINE_GRACE = Duration.ofMillis(500);
 
-  private static final Duration MAX_TIME_CORRECTION = Duration.ofSeconds(3);
-
   private final ActiveCalls activeCalls;
   private final Consumer<RequestRecord> observer;
   private final RouteTable router;
@@ -68,15 +63,11 @@ final class ApiCall implements AdmissionRequest {
   private final RequestWaits waits = new RequestWaits();
   private @Nullable Caller caller;
   private @Nullable Route route;
-  private @Nullable Exchange exchange;
+  private @Nullable Credentials credentials;
+  private volatile @Nullable Exchange exchange;
   private @Nullable Ticket runningTicket;
   private Duration timeout = RequestContext.TIMEOUT;
   private boolean delaysDrain;
-
-  /** The estimate of the stores' time at {@link #startNanos} by which the token was checked. */
-  private Optional<Instant> checkedTime = Optional.empty();
-
-  private long checkedRevocationCount;
 
   ApiCall(
       RouteTable router,
@@ -121,9 +112,8 @@ final class ApiCall implements AdmissionRequest {
 
   void admitRequest(AdmissionController admission) {
     try {
-      checkedTime = authenticator.findClusterTime();
-      checkedRevocationCount = authenticator.getRevocationCount();
-      caller = authenticator.authenticate(request);
+      credentials = authenticator.authenticate(request);
+      caller = credentials.caller();
       account.setPeer(caller.equals(Caller.ANONYMOUS) ? Peer.ANONYMOUS : Peer.CLIENT);
       route = router.findRoute(request.getMethod(), request.getHttpURI().getPath());
       Limits.checkLimit("Content-Length", request.getLength(), route.maxBodyBytes());
@@ -197,18 +187,26 @@ final class ApiCall implements AdmissionRequest {
   }
 
   /** {@link #prepareCommit} covers a response that has not begun, and the leader a write. */
-  void abortIfRevoked(Policy policy) {
-    Caller sender = requireNonNull(caller);
-    PitonException revocation = policy.findRevocation(sender);
-    if (revocation != null
-        && channel.hasBegunResponse()
-        && !requireNonNull(route).canWriteChange()) {
-      channel.abort(revocation);
+  void abortIfUnauthorized(Authenticator current) {
+    if (!channel.hasBegunResponse() || canHaveWritten()) {
+      return;
+    }
+    Credentials presented = requireNonNull(credentials);
+    try {
+      current.checkCredentials(presented);
+    } catch (PitonException e) {
+      channel.abort(e);
       // An idle response would notice only at its next write. A node's connection is shared.
-      if (account.getPeer() != Peer.NODE) {
-        endPoint.close(revocation);
+      if (account.getPeer() != Peer.NODE && presented.hostToken() == null) {
+        endPoint.close(e);
       }
     }
+  }
+
+  /** The leader checks the token of a write, and a 401 states that nothing was written. */
+  private boolean canHaveWritten() {
+    Exchange current = exchange;
+    return getRequestClass() == RequestClass.LAND || (current != null && current.isWrite());
   }
 
   void abortIfOverdue(Duration diskStallTime) {
@@ -249,7 +247,7 @@ final class ApiCall implements AdmissionRequest {
               request,
               response,
               requireNonNull(caller),
-              authenticator,
+              this::checkExpiry,
               requireNonNull(route),
               channel,
               ticket);
@@ -332,19 +330,8 @@ final class ApiCall implements AdmissionRequest {
    */
   @Override
   public void checkExpiry() {
-    Optional<Instant> time =
-        authenticator.findClusterTime().map(now -> now.minusNanos(System.nanoTime() - startNanos));
-    long revocationCount = authenticator.getRevocationCount();
-    boolean isTimeCorrected =
-        time.isPresent()
-            && checkedTime
-                .filter(checked -> checked.plus(MAX_TIME_CORRECTION).isAfter(time.get()))
-                .isEmpty();
-    if ((isTimeCorrected || revocationCount != checkedRevocationCount)
-        && !requireNonNull(route).canWriteChange()) {
-      authenticator.identifyCaller(request);
-      checkedTime = time;
-      checkedRevocationCount = revocationCount;
+    if (!canHaveWritten()) {
+      authenticator.checkCredentials(requireNonNull(credentials));
     }
   }
 

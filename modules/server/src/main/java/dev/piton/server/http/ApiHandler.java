@@ -2,7 +2,6 @@ package dev.piton.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.piton.api.Policy;
 import dev.piton.client.protocol.Headers;
 import dev.piton.model.PitonException;
 import dev.piton.server.admission.AdmissionController;
@@ -153,11 +152,9 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
     activeCalls.forEachRunningCall(call -> call.abortIfOverdue(diskStallTime));
   }
 
-  /** Ends each response in progress whose token the policy has revoked, such as a watch. */
-  public void abortRevokedRequests() {
-    Policy policy = service.authenticator().getPolicy();
-    if (policy.version() > 0) {
-      activeCalls.forEachRunningCall(call -> call.abortIfRevoked(policy));
-    }
+  /** Ends each response in progress whose request would now be refused, such as a watch. */
+  public void abortUnauthorizedRequests() {
+    Authenticator authenticator = service.authenticator();
+    activeCalls.forEachRunningCall(call -> call.abortIfUnauthorized(authenticator));
   }
 }

@@ -60,31 +60,52 @@ public final class Authenticator {
    * A token decides if there is one. Otherwise a node's certificate or a joined host's token
    * permits reads only.
    */
-  Caller authenticate(Request request) {
+  Credentials authenticate(Request request) {
     Caller caller = identifyCaller(request);
+    Credentials credentials =
+        new Credentials(
+            findCertificate(request),
+            request.getAttribute(HOST_ATTRIBUTE) == null
+                ? null
+                : request.getHeaders().get(Headers.HOST_TOKEN),
+            caller,
+            HistoryGuard.isDiagnostic(request));
+    checkNoRefusal(credentials);
+    historyGuard.checkRequest(request);
+    return credentials;
+  }
+
+  /**
+   * Throws what a new request with {@code credentials} would get now, by the current policy, keys
+   * and time. Every check of a running request is this one.
+   */
+  void checkCredentials(Credentials credentials) {
+    if (credentials.certificate() != null) {
+      checkCertificate(credentials.certificate());
+    }
+    if (credentials.hostToken() != null) {
+      var _ = verifyHostToken(credentials.hostToken());
+    }
+    checkToken(credentials.caller());
+    checkNoRefusal(credentials);
+  }
+
+  /** Throws unless the token of {@code caller}, if it has one, is still valid. */
+  public void checkToken(Caller caller) {
+    if (!caller.token().isEmpty()) {
+      var _ = verifyToken(caller.token());
+    }
+  }
+
+  private void checkNoRefusal(Credentials credentials) {
     Optional<String> reason = refusal.get();
-    if (reason.isPresent() && !HistoryGuard.isDiagnostic(request)) {
+    if (reason.isPresent() && !credentials.isDiagnostic()) {
       throw PitonException.unavailable(reason.get());
     }
-    historyGuard.checkRequest(request);
-    return caller;
   }
 
   HistoryGuard getHistoryGuard() {
     return historyGuard;
-  }
-
-  Optional<Instant> findClusterTime() {
-    return clusterTime.get();
-  }
-
-  /** Returns a value that changes when a key or a token is revoked. */
-  long getRevocationCount() {
-    return verifier.getRevokedKeyCount() + policy.get().version();
-  }
-
-  Policy getPolicy() {
-    return policy.get();
   }
 
   /** Tells a node the stores' time, rounded down to {@code unit}, and its revoked keys. */
@@ -111,14 +132,20 @@ public final class Authenticator {
     if (certificate == null) {
       return;
     }
+    try {
+      checkCertificate(certificate);
+    } catch (PitonException e) {
+      request.getConnectionMetaData().getConnection().getEndPoint().close(e);
+      throw e;
+    }
+  }
+
+  private void checkCertificate(X509Certificate certificate) {
     Instant expiry = certificate.getNotAfter().toInstant();
     if (timeBounds.get().latest().isAfter(expiry)) {
-      PitonException error =
-          PitonException.unavailable(
-              "the certificate of node=%s expired at %s"
-                  .formatted(NodeIdentity.of(certificate).name(), expiry));
-      request.getConnectionMetaData().getConnection().getEndPoint().close(error);
-      throw error;
+      throw PitonException.unavailable(
+          "the certificate of node=%s expired at %s"
+              .formatted(NodeIdentity.of(certificate).name(), expiry));
     }
   }
 
@@ -137,6 +164,12 @@ public final class Authenticator {
     if (token == null) {
       return null;
     }
+    Caller host = verifyHostToken(token);
+    request.setAttribute(HOST_ATTRIBUTE, true);
+    return new Caller(host.subject(), Scope.READ, "", null, host.info());
+  }
+
+  private Caller verifyHostToken(String token) {
     Caller host;
     try {
       host = verifyToken(token);
@@ -146,8 +179,7 @@ public final class Authenticator {
     if (!host.isHost()) {
       throw PitonException.unavailable(Headers.HOST_TOKEN + " was not issued with --host");
     }
-    request.setAttribute(HOST_ATTRIBUTE, true);
-    return new Caller(host.subject(), Scope.READ, "", null, host.info());
+    return host;
   }
 
   /** Returns whether the sender has proved to be a node, with a certificate or as a joined host. */
@@ -155,7 +187,7 @@ public final class Authenticator {
     return findCertificate(request) != null || request.getAttribute(HOST_ATTRIBUTE) != null;
   }
 
-  Caller identifyCaller(Request request) {
+  private Caller identifyCaller(Request request) {
     checkCertificate(request);
     if (Route.TOKEN_PATH.equals(request.getHttpURI().getPath())) {
       return Caller.ANONYMOUS;

@@ -62,26 +62,27 @@ public final class Exchange {
   private final Request request;
   private final Response response;
   private final Caller caller;
-  private final Authenticator authenticator;
+  private final Runnable credentialCheck;
   private final QueryParameters query;
   private final RequestBody requestBody;
   private final ResponseBody responseBody;
   private final Ticket ticket;
   private final ReadRecord readRecord = new ReadRecord();
   private @Nullable String outcome;
+  private volatile boolean isWrite;
 
   Exchange(
       Request request,
       Response response,
       Caller caller,
-      Authenticator authenticator,
+      Runnable credentialCheck,
       Route route,
       ClientChannel channel,
       Ticket ticket) {
     this.request = request;
     this.response = response;
     this.caller = caller;
-    this.authenticator = authenticator;
+    this.credentialCheck = credentialCheck;
     this.query = QueryParameters.parse(request.getHttpURI().getQuery(), route.parameters());
     this.requestBody = new RequestBody(channel, route.maxBodyBytes(), ticket);
     this.responseBody = new ResponseBody(channel, ticket);
@@ -97,6 +98,7 @@ public final class Exchange {
   /** Returns the caller; throws FORBIDDEN if it may only read. */
   public Caller getWriter() {
     caller.checkCanWrite();
+    isWrite = true;
     String draftKey = findHeader(Headers.DRAFT_KEY);
     return draftKey == null ? caller : caller.withDraftKey(draftKey);
   }
@@ -313,7 +315,7 @@ public final class Exchange {
       @Override
       public void write(byte[] bytes, int offset, int length) throws IOException {
         if (!isVerified) {
-          authenticator.identifyCaller(request);
+          credentialCheck.run();
           isVerified = true;
         }
         body.write(bytes, offset, length);
@@ -385,6 +387,11 @@ public final class Exchange {
   public void sendError(int status, PitonException error) throws IOException {
     setStatus(status);
     sendBytes(Headers.JSON_TYPE, ErrorBody.of(error, null).toBytes());
+  }
+
+  /** Returns whether the endpoint has called {@link #getWriter}. Any thread may call it. */
+  boolean isWrite() {
+    return isWrite;
   }
 
   @Nullable String getOutcome() {

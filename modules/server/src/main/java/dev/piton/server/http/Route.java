@@ -30,13 +30,6 @@ public record Route(
     void serve(Exchange exchange) throws IOException;
   }
 
-  /** A store checks the token of such an operation, and a 401 states that nothing was written. */
-  boolean canWriteChange() {
-    return requestClass == RequestClass.LAND
-        || path.equals("/v1/rebase")
-        || path.equals("/v1/revert");
-  }
-
   /** Returns this route with an endpoint that first runs {@code prologue}. */
   public Route withPrologue(Runnable prologue) {
     return new Route(

@@ -92,7 +92,8 @@ final class Batch {
                 new AdvanceCommand(
                     expectedTip, collectionCount, entryLands, hasDrafts, hasDrafts, hasSquash),
                 trees,
-                policy -> lands.stream().allMatch(land -> land.isCheckedUnder(policy)))
+                policy ->
+                    lands.stream().allMatch(land -> land.isPermitted(logClient.getFence(), policy)))
             // Waking every waiting request is kept off the apply thread.
             .thenAcceptAsync(this::completeLands, Thread::startVirtualThread);
   }

@@ -91,7 +91,7 @@ final class BranchWriter {
                 land.checkedTerm().isPresent() ? land.checkedTerm() : logClient.getLeaderTerm(),
                 entry,
                 null,
-                land::isCheckedUnder)
+                policy -> land.isPermitted(logClient.getFence(), policy))
             .thenAcceptAsync(
                 outcome ->
                     land.outcome()

@@ -122,6 +122,7 @@ public final class DraftWriter {
             : trees.applyChanges(storage.getObjects(), baseRoot, files.iterator());
     trees.finishEditing();
     Text message = Text.create(change.message(), staging);
+    logClient.getFence().getWritePolicy().redactions().checkMessage(message);
     Text requiredPaths = Text.fromPaths(change.listRequiredPaths(files), staging);
     FileList fileList = FileListWriter.writeFiles(files, staging);
     Changeset changeset =

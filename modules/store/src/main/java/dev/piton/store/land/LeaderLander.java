@@ -186,7 +186,7 @@ final class LeaderLander implements AutoCloseable {
       }
       if (land != null) {
         Policy policy = logClient.getFence().getWritePolicy();
-        policy.checkNotRevoked(caller);
+        logClient.getFence().checkWriter(caller, policy);
         land.checkNotRedacted(policy.redactions(), objects);
         QueuedLand queued =
             new QueuedLand(
@@ -195,6 +195,7 @@ final class LeaderLander implements AutoCloseable {
                 collectionCount,
                 attempt.checkedTerm,
                 policy,
+                caller,
                 land,
                 new CompletableFuture<>());
         if (attempt.checkedBranch == null) {

@@ -67,11 +67,12 @@ record PreparedLand(
     return fileCount;
   }
 
-  /** Throws REDACTED, so that main never gains a file that cannot be read. */
+  /** Throws REDACTED, so that main never gains a file or a message that cannot be read. */
   void checkNotRedacted(Redactions redactions, ObjectTable table) {
     if (!redactions.isEmpty()) {
       Function<ObjectId, StoredObject> reader = table.createReader(objects);
       for (ImportedCommit commit : commits) {
+        redactions.checkMessage(commit.description().message());
         commit
             .files()
             .iterateFiles(reader)

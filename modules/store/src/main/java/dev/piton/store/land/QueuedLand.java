@@ -1,8 +1,10 @@
 package dev.piton.store.land;
 
+import dev.piton.api.Caller;
 import dev.piton.api.LandResult;
 import dev.piton.api.Policy;
 import dev.piton.model.Digest;
+import dev.piton.store.replication.PolicyFence;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
@@ -18,6 +20,7 @@ record QueuedLand(
     long collectionCount,
     OptionalLong checkedTerm,
     Policy checkedPolicy,
+    Caller caller,
     PreparedLand land,
     CompletableFuture<Outcome> outcome) {
   sealed interface Outcome {}
@@ -32,7 +35,9 @@ record QueuedLand(
 
   record Unknown() implements Outcome {}
 
-  boolean isCheckedUnder(Policy policy) {
-    return policy.version() == checkedPolicy.version() && policy.equals(checkedPolicy);
+  boolean isPermitted(PolicyFence fence, Policy policy) {
+    return policy.version() == checkedPolicy.version()
+        && policy.equals(checkedPolicy)
+        && fence.permitsWriter(caller, policy);
   }
 }

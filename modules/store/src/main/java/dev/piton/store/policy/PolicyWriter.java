@@ -1,29 +1,50 @@
 package dev.piton.store.policy;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.piton.api.Caller;
+import dev.piton.api.ClusterVersion;
 import dev.piton.api.Deadline;
 import dev.piton.api.Policy;
 import dev.piton.api.ServiceMethod;
 import dev.piton.api.ServiceRegistry;
 import dev.piton.api.TrustRule;
+import dev.piton.api.policy.PolicyChange;
 import dev.piton.api.policy.PolicyService;
+import dev.piton.model.Digest;
+import dev.piton.model.ErrorCode;
 import dev.piton.model.Limits;
 import dev.piton.model.PitonException;
 import dev.piton.store.entry.Outcome;
 import dev.piton.store.entry.UpdatePolicyCommand;
 import dev.piton.store.replication.LogClient;
 import dev.piton.store.storage.Storage;
+import java.time.Instant;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import java.util.function.BiFunction;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Handles {@link PolicyService} on a store. One change runs at a time. Thread-safe. */
 public final class PolicyWriter {
   private static final Logger LOG = LoggerFactory.getLogger(PolicyWriter.class);
+
+  @FunctionalInterface
+  private interface Effect<Q> {
+    Policy apply(Policy old, Q request, @Nullable Instant senderTime);
+  }
+
+  /**
+   * @param target names what a request changes; the order of requests matters only for one target
+   */
+  private record Operation<Q>(
+      ServiceMethod<Q, Policy> method, Function<Q, String> target, Effect<Q> effect) {}
 
   private final Storage storage;
   private final LogClient logClient;
@@ -38,43 +59,122 @@ public final class PolicyWriter {
 
   public void addHandlers(ServiceRegistry registry) {
     Redactor redactor = new Redactor(storage, logClient);
-    registry.addHandler(PolicyService.READ, (caller, _) -> readPolicy(caller));
+    registry.addHandler(
+        PolicyChange.READ_BASE,
+        (caller, _) ->
+            new PolicyChange.Base(
+                readPolicy(caller), logClient.getClusterVersion() >= ClusterVersion.V8));
     registry.addHandler(
         PolicyService.PREPARE_REDACTION,
         (caller, ids) -> redactor.prepareRedaction(readPolicy(caller), ids));
-    addChange(
-        registry,
-        PolicyService.REVOKE_TOKEN,
-        (old, id) -> old.withRevocations(old.revocations().addTokenId(id)));
-    addChange(
-        registry,
-        PolicyService.REVOKE_SUBJECT,
-        (old, subject) ->
-            old.withRevocations(
-                old.revocations()
-                    .addSubject(subject, logClient.readTime().toInstant().toEpochMilli())));
-    addChange(registry, PolicyService.ADD_RULE, PolicyWriter::addRule);
-    addChange(registry, PolicyService.REMOVE_RULE, PolicyWriter::removeRule);
-    addChange(registry, PolicyService.REDACT, redactor::redactBlobs);
-    addChange(registry, PolicyService.UNREDACT, redactor::unredactBlobs);
+    List<Operation<?>> operations =
+        List.of(
+            new Operation<>(
+                PolicyService.REVOKE_TOKEN,
+                id -> "token " + id,
+                (old, id, _) -> old.withRevocations(old.revocations().addTokenId(id))),
+            new Operation<>(
+                PolicyService.REVOKE_SUBJECT,
+                subject -> "subject " + subject,
+                (old, subject, senderTime) ->
+                    old.withRevocations(
+                        old.revocations()
+                            .addSubject(
+                                subject,
+                                RevocationTime.chooseTime(logClient, senderTime).toEpochMilli()))),
+            new Operation<>(
+                PolicyService.ADD_RULE,
+                rule -> "rule " + rule.name(),
+                (old, rule, _) -> addRule(old, rule)),
+            new Operation<>(
+                PolicyService.REMOVE_RULE,
+                name -> "rule " + name,
+                (old, name, _) -> old.withoutRule(name)),
+            new Operation<>(
+                PolicyService.REDACT,
+                _ -> "redactions",
+                (old, ids, _) -> redactor.redactBlobs(old, ids)),
+            new Operation<>(
+                PolicyService.UNREDACT,
+                _ -> "redactions",
+                (old, ids, _) -> redactor.unredactBlobs(old, ids)));
+    operations.forEach(operation -> addPlainHandler(registry, operation));
+    registry.addHandler(
+        PolicyChange.APPLY,
+        (caller, change) ->
+            applyChange(
+                caller,
+                operations.stream()
+                    .filter(operation -> operation.method().name().equals(change.method()))
+                    .findFirst()
+                    .orElseThrow(() ->
+                        PitonException.invalidRequest(
+                            "method="
+                                + PitonException.quoteValue(change.method())
+                                + " is no change of the policy")),
+                change));
   }
 
-  private <Q> void addChange(
-      ServiceRegistry registry,
-      ServiceMethod<Q, Policy> method,
-      BiFunction<Policy, Q, Policy> change) {
+  /** Serves a sender of release 0.7.0, whose request has neither an id nor a base. */
+  private <Q> void addPlainHandler(ServiceRegistry registry, Operation<Q> operation) {
     registry.addHandler(
-        method,
-        (caller, request) -> {
-          Policy policy = changePolicy(caller, old -> change.apply(old, request));
-          LOG.info(
-              "subject={} has called method={} for policy_version={}: {}",
-              caller.subject(),
-              method.name(),
-              policy.version(),
-              request);
-          return policy;
-        });
+        operation.method(), (caller, request) -> runOperation(caller, operation, request, null));
+  }
+
+  private <Q> Policy applyChange(Caller caller, Operation<Q> operation, PolicyChange change) {
+    caller.checkIsAdmin();
+    return runOperation(
+        caller,
+        operation,
+        operation.method().requestCodec().decodeRequest(change.request()),
+        change);
+  }
+
+  private <Q> Policy runOperation(
+      Caller caller, Operation<Q> operation, Q request, @Nullable PolicyChange change) {
+    long targetHash =
+        Digest.compute(operation.target().apply(request).getBytes(UTF_8)).word2() & Long.MAX_VALUE;
+    AtomicBoolean isRuleAbsent = new AtomicBoolean();
+    Policy policy =
+        changePolicy(
+            caller,
+            old -> {
+              if (change != null && old.log().hasChange(change.changeId())) {
+                return old;
+              }
+              if (change != null
+                  && !old.log().isUnchanged(targetHash, change.baseVersion(), old.version())) {
+                throw new PitonException(
+                    ErrorCode.CONFLICT,
+                    "another change of the policy has followed policy_version="
+                        + change.baseVersion());
+              }
+              Policy next =
+                  operation
+                      .effect()
+                      .apply(
+                          old,
+                          request,
+                          change == null ? null : Instant.ofEpochMilli(change.timeMillis()));
+              isRuleAbsent.set(
+                  operation.method().equals(PolicyService.REMOVE_RULE)
+                      && next.rules().equals(old.rules()));
+              return next.withLogEntry(
+                  old, change == null ? PolicyChange.createId() : change.changeId(), targetHash);
+            });
+    LOG.info(
+        "subject={} has called method={} for policy_version={}: {}",
+        caller.subject(),
+        operation.method().name(),
+        policy.version(),
+        request);
+    // The removal is recorded all the same, so that it overtakes an addition that is still under
+    // way.
+    if (isRuleAbsent.get()) {
+      throw PitonException.notFound(
+          "rule=" + PitonException.quoteValue(request.toString()) + " does not exist");
+    }
+    return policy;
   }
 
   private static Policy addRule(Policy old, TrustRule rule) {
@@ -82,13 +182,6 @@ public final class PolicyWriter {
     Policy next = old.withRule(rule);
     Limits.checkLimit("rule count", next.rules().size(), Policy.MAX_RULE_COUNT);
     return next;
-  }
-
-  private static Policy removeRule(Policy old, String name) {
-    if (old.findRule(name) == null) {
-      throw PitonException.notFound("rule=" + PitonException.quoteValue(name) + " does not exist");
-    }
-    return old.withoutRule(name);
   }
 
   private Policy readPolicy(Caller caller) {
@@ -107,8 +200,11 @@ public final class PolicyWriter {
     try {
       OptionalLong term = logClient.getLeaderTerm();
       Policy old = readPolicy(caller);
-      old.checkNotRevoked(caller);
+      logClient.getFence().checkWriter(caller, old);
       next = change.apply(old);
+      if (next.version() == old.version()) {
+        return old;
+      }
       byte[] encoded = Policy.CODEC.encode(next);
       Limits.checkLimit("policy size_bytes", encoded.length, Policy.MAX_ENCODED_BYTES);
       logClient.getFence().announcePolicy(next);

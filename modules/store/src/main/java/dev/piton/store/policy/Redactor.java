@@ -63,6 +63,12 @@ final class Redactor {
     long tipSequence = logClient.getTip().sequence();
     ObjectTable objects = storage.getObjects();
     try {
+      // Git could not even fetch the tip alone.
+      next.checkMessage(
+          objects
+              .readChangeset(storage.getMain().readChangesetId(tipSequence))
+              .description()
+              .message());
       for (long sequence = scannedSequence + 1; sequence <= tipSequence; sequence++) {
         objects
             .readChangeset(storage.getMain().readChangesetId(sequence))

@@ -163,13 +163,13 @@ public final class LogClient {
   }
 
   /**
-   * Rejects the entry unless this store still leads {@code term}, or if {@link Caller#CURRENT} is
-   * revoked.
+   * Rejects the entry unless this store still leads {@code term}, or if the token of {@link
+   * Caller#CURRENT} is no longer valid.
    */
   public CompletableFuture<Outcome> proposeEntry(
       OptionalLong term, StoreCommand entry, @Nullable DerivedTrees trees) {
     Caller caller = Caller.CURRENT.orElse(Caller.SELF);
-    return proposeEntry(term, entry, trees, policy -> policy.findRevocation(caller) == null);
+    return proposeEntry(term, entry, trees, policy -> fence.permitsWriter(caller, policy));
   }
 
   /** {@code isPermitted} gets the policy that precedes the entry in the log, or a later one. */

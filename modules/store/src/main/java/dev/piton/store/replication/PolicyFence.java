@@ -1,7 +1,9 @@
 package dev.piton.store.replication;
 
+import dev.piton.api.Caller;
 import dev.piton.api.Policy;
 import dev.piton.api.policy.PolicyHolder;
+import dev.piton.model.PitonException;
 import dev.piton.store.entry.Outcome;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.ReadWriteLock;
@@ -28,6 +30,21 @@ public final class PolicyFence {
   public Policy getWritePolicy() {
     Policy pending = announced;
     return pending != null ? pending : applied.getPolicy();
+  }
+
+  /** Throws unless {@code caller} may write now, under {@code policy}. */
+  public void checkWriter(Caller caller, Policy policy) {
+    applied.checkWriter(caller, policy);
+  }
+
+  /** As {@link #checkWriter}, for the predicate of a proposal. */
+  public boolean permitsWriter(Caller caller, Policy policy) {
+    try {
+      checkWriter(caller, policy);
+      return true;
+    } catch (PitonException _) {
+      return false;
+    }
   }
 
   /**

@@ -7,6 +7,8 @@ import dev.piton.api.DraftEvents;
 import dev.piton.api.DraftPage;
 import dev.piton.api.DraftQuery;
 import dev.piton.api.DraftState;
+import dev.piton.api.Redactions;
+import dev.piton.api.policy.PolicyHolder;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Description;
@@ -58,6 +60,7 @@ public final class DraftSearch {
   private final Database database;
   private final DraftIndex index;
   private final ObjectTable objects;
+  private final PolicyHolder policies;
   private final Map<Long, Set<Long>> supersededNumbersByEntryEndId = new HashMap<>();
   private long stepCount;
   private long responseBytes;
@@ -66,6 +69,7 @@ public final class DraftSearch {
     database = storage.getDatabase();
     index = storage.getDrafts();
     objects = storage.getObjects();
+    policies = storage.getPolicies().getApplied();
   }
 
   public DraftPage listDrafts(DraftQuery query) {
@@ -232,7 +236,9 @@ public final class DraftSearch {
             description.subject(),
             description.author(),
             description.time(),
-            objects.readText(description.message()),
+            policies.getPolicy().redactions().isRedacted(description.message())
+                ? Redactions.MESSAGE_PLACEHOLDER
+                : objects.readText(description.message()),
             state,
             state == DraftState.LANDED ? row.landedAs() : null);
     responseBytes += entry.estimateHeapBytes();

@@ -1,7 +1,6 @@
 package dev.piton.workspace.commit;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import dev.piton.api.Blobs;
 import dev.piton.api.Caller;
@@ -77,7 +76,8 @@ public final class Amendments {
         new Change(
             requireNonNull(draft.parent()),
             keepsAuthor ? old.author() : request.author(),
-            requireNonNullElse(request.message(), Blobs.readText(repository, old.message())),
+            Objects.requireNonNullElseGet(
+                request.message(), () -> Blobs.readText(repository, old.message())),
             listChangedEdits(squash, parent),
             requiredPaths,
             squash.hasCollision() ? lineage.withCollision() : lineage);

@@ -98,7 +98,7 @@ public final class EarlierLands {
   static boolean isSameChange(Repository repository, Changeset changeset, Change change) {
     if (!changeset.description().author().equals(change.author())
         || changeset.files().getFileCount() != change.files().size()
-        || !Blobs.readText(repository, changeset.description().message())
+        || !Blobs.readMessage(repository, changeset.description().message())
             .equals(change.message())) {
       return false;
     }

@@ -284,7 +284,7 @@ public final class WorkspaceLander {
    */
   private boolean hasMessage(ChangesetId draft, String message) {
     Repository repository = workspace.getRepository();
-    return Blobs.readText(repository, repository.readChangeset(draft).description().message())
+    return Blobs.readMessage(repository, repository.readChangeset(draft).description().message())
         .equals(message);
   }
 
