@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
@@ -131,6 +132,23 @@ public record Lineage(
       extensions.put(SQUASHED_KEY, "true");
     }
     return extensions;
+  }
+
+  /** Returns {@code extensions} with each of {@code writers} as the proposer or an editor. */
+  public static Map<String, String> addEditors(
+      Map<String, String> extensions, Set<String> writers) {
+    String proposer = extensions.get(PROPOSER_KEY);
+    if (proposer == null) {
+      return extensions;
+    }
+    Map<String, String> result = new HashMap<>(extensions);
+    result.putAll(
+        createExtensions(
+            proposer,
+            Stream.concat(extensions.getOrDefault(EDITORS_KEY, "").lines(), writers.stream()),
+            null,
+            false));
+    return result;
   }
 
   private static Map<String, String> createExtensions(

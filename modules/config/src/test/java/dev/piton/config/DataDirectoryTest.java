@@ -1,11 +1,13 @@
 package dev.piton.config;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -155,5 +157,17 @@ class DataDirectoryTest {
       }
     }
     return times;
+  }
+
+  @ParameterizedTest
+  @EnumSource(Role.class)
+  void stateOfAnEarlierReleaseBecomesPrivate(Role role) throws IOException {
+    Path stateDirectory = requireNonNull(createState(role).getParent());
+    Files.setPosixFilePermissions(stateDirectory, PosixFilePermissions.fromString("rwxr-xr-x"));
+
+    DataDirectory.open(directory, role, EPOCH).close();
+
+    assertThat(Files.getPosixFilePermissions(stateDirectory))
+        .isEqualTo(PosixFilePermissions.fromString("rwx------"));
   }
 }

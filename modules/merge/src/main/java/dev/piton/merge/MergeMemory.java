@@ -62,6 +62,11 @@ final class MergeMemory {
         rebase);
   }
 
+  /** Runs a check of the rebase of {@code draft}, within that rebase's memory if it runs here. */
+  static <T> T runCheck(Repository repository, ChangesetId draft, Supplier<T> check) {
+    return CURRENT.isBound() ? check.get() : runRevert(repository, draft, check);
+  }
+
   static <T> T runRevert(Repository repository, ChangesetId changeset, Supplier<T> revert) {
     return runMerges(
         estimateListBytes(repository, repository.readChangeset(changeset).files()), revert);

@@ -11,6 +11,7 @@ import dev.piton.consensus.ReplicatedLog;
 import dev.piton.consensus.ReplicatedLogOptions;
 import dev.piton.consensus.jraft.Replica;
 import dev.piton.io.FileOperations;
+import dev.piton.merge.RebaseVerifier;
 import dev.piton.security.TimeBounds;
 import dev.piton.server.access.TokenExchange;
 import dev.piton.server.backup.BackupEndpoint;
@@ -104,7 +105,8 @@ final class StoreBackend implements Backend {
                     new ConfiguredBucket(config.bucket()),
                     config.epoch(),
                     config.bucket().evicts(),
-                    config.bucket().findRetention()));
+                    config.bucket().findRetention()),
+            RebaseVerifier::hasSameEdits);
     AtomicBoolean mayBeginLog = new AtomicBoolean();
     ReplicatedLogOptions logOptions =
         StoreSettings.createLogOptions(config, stateDirectory, mayBeginLog::get);

@@ -43,6 +43,7 @@ import dev.piton.store.entry.UploadCommand;
 import dev.piton.store.land.Admission;
 import dev.piton.store.land.ChangeLocks;
 import dev.piton.store.land.DiskReserve;
+import dev.piton.store.land.DraftAttribution;
 import dev.piton.store.land.KeyLookupHandlers;
 import dev.piton.store.land.ReplicaLander;
 import dev.piton.store.land.Uploader;
@@ -119,7 +120,15 @@ final class ReplicatedStore implements Store {
                 options.dataDirectory(), options.diskReserveBytes(), log::isLogFull, counters),
             counters);
     ChangeLocks changeLocks = new ChangeLocks();
-    drafts = new StoreDrafts(storage, logClient, router, uploader, admission, changeLocks);
+    drafts =
+        new StoreDrafts(
+            storage,
+            logClient,
+            router,
+            uploader,
+            admission,
+            changeLocks,
+            new DraftAttribution(storage, this, options.rebaseCheck()));
     lander =
         new ReplicaLander(storage, logClient, router, uploader, admission, changeLocks, counters);
     replica = new ReadOnlyReplica(storage, machine.getTips(), logClient, counters);
@@ -231,7 +240,8 @@ final class ReplicatedStore implements Store {
               options.nodeId(),
               options.diskReserveBytes(),
               handler,
-              options.bucket()),
+              options.bucket(),
+              options.rebaseCheck()),
           logFactory,
           peers);
     } catch (IOException | RuntimeException e) {

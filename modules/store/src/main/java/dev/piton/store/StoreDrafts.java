@@ -16,6 +16,7 @@ import dev.piton.model.ChangesetId;
 import dev.piton.model.Limits;
 import dev.piton.store.land.Admission;
 import dev.piton.store.land.ChangeLocks;
+import dev.piton.store.land.DraftAttribution;
 import dev.piton.store.land.DraftUpdater;
 import dev.piton.store.land.DraftWriter;
 import dev.piton.store.land.Uploader;
@@ -48,12 +49,13 @@ final class StoreDrafts implements DraftService {
       LeaderRouter router,
       Uploader uploader,
       Admission admission,
-      ChangeLocks locks) {
+      ChangeLocks locks,
+      DraftAttribution attribution) {
     this.storage = storage;
     this.logClient = logClient;
     this.router = router;
 
-    writer = new DraftWriter(storage, logClient, uploader, admission);
+    writer = new DraftWriter(storage, logClient, uploader, admission, attribution);
 
     updater = new DraftUpdater(storage, logClient, admission, locks);
   }

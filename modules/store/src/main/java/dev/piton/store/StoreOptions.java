@@ -1,5 +1,6 @@
 package dev.piton.store;
 
+import dev.piton.api.RebaseCheck;
 import dev.piton.store.archive.BucketOptions;
 import java.nio.file.Path;
 import java.util.function.Consumer;
@@ -19,12 +20,13 @@ public record StoreOptions(
     String nodeId,
     long diskReserveBytes,
     Consumer<Throwable> fatalErrorHandler,
-    @Nullable BucketOptions bucket) {
+    @Nullable BucketOptions bucket,
+    RebaseCheck rebaseCheck) {
   public StoreOptions(
       Path dataDirectory,
       String nodeId,
       long diskReserveBytes,
       Consumer<Throwable> fatalErrorHandler) {
-    this(dataDirectory, nodeId, diskReserveBytes, fatalErrorHandler, null);
+    this(dataDirectory, nodeId, diskReserveBytes, fatalErrorHandler, null, RebaseCheck.NONE);
   }
 }

@@ -9,11 +9,13 @@ import dev.piton.consensus.LogStatus;
 import dev.piton.consensus.ReplicatedLog;
 import dev.piton.consensus.ReplicatedStateMachine;
 import dev.piton.consensus.Voter;
+import dev.piton.merge.RebaseVerifier;
 import dev.piton.store.archive.BucketOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -44,6 +46,9 @@ final class FakeCluster implements AutoCloseable {
 
   /** How far every store finds its clock ahead of the majority's. */
   volatile Duration clockSkew = Duration.ZERO;
+
+  /** Unless null, no majority of the clocks agrees, and this is the latest of them. */
+  volatile @Nullable Instant latestTimeWithoutMajority;
 
   /** The entries that {@link ReplicatedLog#readAppliedEntries} no longer returns. */
   volatile long droppedEntryCount;
@@ -115,7 +120,8 @@ final class FakeCluster implements AutoCloseable {
                 Integer.toString(index),
                 diskReserveBytes,
                 fatalError::complete,
-                bucket),
+                bucket,
+                RebaseVerifier::hasSameEdits),
             replica::attachMachine,
             id -> getStore(Integer.parseInt(id)));
   }
@@ -349,7 +355,12 @@ final class FakeCluster implements AutoCloseable {
 
     @Override
     public Optional<Duration> findClockSkew() {
-      return Optional.of(clockSkew);
+      return latestTimeWithoutMajority == null ? Optional.of(clockSkew) : Optional.empty();
+    }
+
+    @Override
+    public Optional<Instant> findLatestTime() {
+      return findMajorityTime().or(() -> Optional.ofNullable(latestTimeWithoutMajority));
     }
 
     @Override

@@ -18,11 +18,16 @@ import dev.piton.api.LandResult;
 import dev.piton.api.Policy;
 import dev.piton.api.Scope;
 import dev.piton.api.TokenInfo;
+import dev.piton.api.Want;
 import dev.piton.api.policy.PolicyService;
 import dev.piton.model.BlobId;
+import dev.piton.model.ChangesetId;
 import dev.piton.model.Digest;
 import dev.piton.model.ErrorCode;
+import dev.piton.model.ObjectId;
+import dev.piton.model.PathSelection;
 import dev.piton.model.PitonException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -119,5 +124,45 @@ class PolicyTest extends ClusterTestBase {
     assertThat(PolicyService.REDACT.call(store, ADMIN, blobs).redactions().getCleanSequence())
         .isEqualTo(2);
     assertFailsWith(ErrorCode.REDACTED, () -> store.readObject(blobs.getFirst()));
+  }
+
+  @Test
+  void writeIsNotOrderedOnceItsKeyIsRevokedOrItsTokenHasExpired() {
+    store
+        .getPolicies()
+        .setTokenCheck(_ -> {
+          throw new PitonException(ErrorCode.UNAUTHENTICATED, "the token expired");
+        });
+
+    assertFailsWith(ErrorCode.UNAUTHENTICATED, () -> landFile(writer, "f"));
+    assertThatThrownBy(() ->
+            ScopedValue.where(Caller.CURRENT, writer)
+                .call(() -> store.createDraft(writer, createChange(GENESIS, writeText("f", "1")))))
+        .isInstanceOf(PitonException.class);
+    assertThat(store.readMain().sequence()).isZero();
+    assertThat(store.getDrafts().listDrafts(DraftQuery.of(DraftState.OPEN)).drafts()).isEmpty();
+  }
+
+  @Test
+  void fetchInProgressStopsAtABlobThatIsRedactedMeanwhile() {
+    ChangesetId leak = landOnTip(store, writeText("a", "public"), writeText("z", "secret"));
+    landOnTip(store, writeText("z", "removed"));
+    BlobId secret = new BlobId(Digest.compute("secret".getBytes(UTF_8)));
+    List<ObjectId> received = new ArrayList<>();
+
+    assertFailsWith(
+        ErrorCode.REDACTED,
+        () ->
+            store.fetch(
+                List.of(new Want.Walk(leak, PathSelection.ALL, Want.Depth.CONTENT)),
+                object -> {
+                  if (received.isEmpty()) {
+                    waitUntil(
+                        () -> PolicyService.PREPARE_REDACTION.call(store, ADMIN, List.of(secret)));
+                    PolicyService.REDACT.call(store, ADMIN, List.of(secret));
+                  }
+                  received.add(object.id());
+                }));
+    assertThat(received).isNotEmpty().doesNotContain(secret);
   }
 }

@@ -119,13 +119,13 @@ public final class TokenExchange {
   }
 
   private ExchangedToken exchangeToken(String text) {
-    OidcToken token = new OidcToken(text);
     TimeBounds bounds = time.get();
     if (bounds.earliest().isBefore(bounds.latest())) {
       // A wrong clock would accept an expired subject_token, or lengthen the new token's lifetime.
       throw PitonException.unavailable("no majority of the stores confirms this node's clock");
     }
     Instant now = bounds.latest();
+    OidcToken token = new OidcToken(text);
     List<TrustRule> candidates = token.selectCandidates(policy.get().rules(), now);
     if (!rateLimit.tryAcquire()) {
       throw PitonException.overloaded(

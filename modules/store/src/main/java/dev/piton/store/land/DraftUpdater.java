@@ -223,6 +223,9 @@ public final class DraftUpdater {
       }
       expectations.add(record.toExpectation());
     }
+    publish
+        .replacements()
+        .forEach(each -> DraftAttribution.checkContinuesLatest(changes, readDraft(each.draft())));
     Set<ChangesetId> dropped =
         index.readChanges(
             publish.droppedDrafts().stream().map(DraftUpdate.DroppedDraft::source).toList());

@@ -36,6 +36,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Creates drafts. Leader only. Thread-safe. */
@@ -45,8 +46,15 @@ public final class DraftWriter {
   private final LogClient logClient;
   private final Uploader uploader;
   private final Admission admission;
+  private final DraftAttribution attribution;
 
-  public DraftWriter(Storage storage, LogClient logClient, Uploader uploader, Admission admission) {
+  public DraftWriter(
+      Storage storage,
+      LogClient logClient,
+      Uploader uploader,
+      Admission admission,
+      DraftAttribution attribution) {
+    this.attribution = attribution;
     this.storage = storage;
     this.logClient = logClient;
     this.uploader = uploader;
@@ -70,6 +78,9 @@ public final class DraftWriter {
     if (evicted.hasEvictedSets()) {
       evicted.uploadForChange(change);
     }
+    // It may wait for the memory of a merge, so it holds no permit.
+    Set<String> writers =
+        logClient.readConfirmingAbsence(() -> attribution.findWriters(caller, change));
     Runnable release = admission.admitWrite(weight);
     try {
       if (dependsOnMain(change)) {
@@ -80,7 +91,7 @@ public final class DraftWriter {
         long collectionCount = logClient.getCollectionCount();
         try {
           return logClient.readConfirmingAbsence(
-              () -> writeDraft(caller, change, weight, isListed));
+              () -> writeDraft(caller, change, writers, weight, isListed));
         } catch (PitonException e) {
           // The entry of a draft that a collection overtook has no effect.
           if (e.getCode() != ErrorCode.UNAVAILABLE
@@ -94,7 +105,8 @@ public final class DraftWriter {
     }
   }
 
-  private ChangesetId writeDraft(Caller caller, Change change, long weight, boolean isListed) {
+  private ChangesetId writeDraft(
+      Caller caller, Change change, Set<String> writers, long weight, boolean isListed) {
     long collectionCount = logClient.getCollectionCount();
     DraftStack stack = DraftStack.readStack(storage.getObjects()::readChangeset, change.base());
     Limits.checkLimit(
@@ -139,7 +151,10 @@ public final class DraftWriter {
                     null,
                     null,
                     requiredPaths,
-                    addBranch(createExtensions(caller, change.lineage(), isListed), branch)),
+                    addBranch(
+                        Lineage.addEditors(
+                            createExtensions(caller, change.lineage(), isListed), writers),
+                        branch)),
                 fileList),
             caller.draftKey());
     if (storage.getDrafts().findKeyHolder(changeset) != null) {

@@ -175,8 +175,10 @@ final class LandPreparer {
                       null,
                       header.id(),
                       Text.empty(),
-                      Lineage.createLandExtensions(
-                          drafts.readProposer(header.id(), objects), List.of(draft), false)),
+                      Lineage.addEditors(
+                          Lineage.createLandExtensions(
+                              drafts.readProposer(header.id(), objects), List.of(draft), false),
+                          DraftAttribution.listWriters(drafts, objects, List.of(header.id())))),
                   rewriteCopySources(draft.files(), stack.base().id(), lowerPaths, staging)));
           draft
               .files()
@@ -224,7 +226,10 @@ final class LandPreparer {
             null,
             topId,
             Text.empty(),
-            extensions),
+            Lineage.addEditors(
+                extensions,
+                DraftAttribution.listWriters(
+                    drafts, objects, stack.drafts().stream().map(each -> each.id()).toList()))),
         FileListWriter.writeFiles(
             resolver.resolveFiles(change, baseRoot, baseRoot, staging), staging));
   }

@@ -133,6 +133,19 @@ public final class DraftIndex {
     return objects.readChangeset(readRow(draft).change()).description().subject();
   }
 
+  /**
+   * Returns the listed {@code draft}, and the earlier drafts of its change that are not abandoned.
+   */
+  public List<ChangesetId> listDraftsThrough(ChangesetId draft) {
+    Row last = readRow(draft);
+    return listChangeRows(last.change()).stream()
+        .filter(row ->
+            row.number() == last.number()
+                || (row.number() < last.number() && row.state() != DraftState.ABANDONED))
+        .map(Row::id)
+        .toList();
+  }
+
   public boolean isAbandoned(ChangesetId id) {
     Row row = findRow(id);
     return row != null && row.state() == DraftState.ABANDONED;

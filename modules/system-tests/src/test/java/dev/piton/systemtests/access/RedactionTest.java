@@ -17,12 +17,16 @@ import dev.piton.systemtests.harness.HttpApi;
 import dev.piton.systemtests.harness.TestCluster;
 import dev.piton.systemtests.harness.TestCommand;
 import dev.piton.systemtests.harness.TestNode;
+import java.io.IOException;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -366,5 +370,67 @@ class RedactionTest {
                     .writeValueAsBytes(Map.of("draft", draft, "idempotency_key", "key"))));
     assertRedacted(CLUSTER.getApi().sendRequest("GET", "/v1/archive?rev=" + draft, new byte[0]));
     AccessChecks.changePolicy(CLUSTER, "unredact", hashText(text));
+  }
+
+  @Test
+  void dataDirectoriesArePrivate() throws IOException {
+    for (TestNode node : AccessChecks.listNodes(CLUSTER)) {
+      assertThat(Files.getPosixFilePermissions(node.dataDirectory()))
+          .as(node.name())
+          .isEqualTo(PosixFilePermissions.fromString("rwx------"));
+    }
+  }
+
+  @Test
+  void redactedMessageIsReplacedInQueriesAndRefusedToGit() {
+    HttpApi api = CLUSTER.getApi();
+    String message = SECRET + "A line of a long description.\n".repeat(50);
+    Function<String, Map<String, Object>> createChange =
+        path ->
+            Map.of(
+                "base",
+                api.readTip(),
+                "idempotency_key",
+                path,
+                "author",
+                HttpApi.AUTHOR,
+                "message",
+                message,
+                "files",
+                List.of(Map.of("path", path, "content", "text")));
+    api.postJson("/v1/drafts", createChange.apply("message/draft"));
+    String leak =
+        api.postJson("/v1/land", createChange.apply("message/landed")).get("changeset").asString();
+    assertThat(CLUSTER.createCommand("redact", hashText(message)).run().assertExitCode(1).stderr())
+        .contains("main's tip");
+    api.landFiles("Another long message\n".repeat(60), Map.of("message/later", "text"));
+
+    AccessChecks.changePolicy(CLUSTER, "redact", hashText(message));
+
+    for (TestNode node : AccessChecks.listNodes(CLUSTER)) {
+      for (String target : List.of("/v1/log?limit=3", "/v1/show?rev=" + leak, "/v1/drafts")) {
+        assertThat(CLUSTER.getApi(node).getJson(target).toString())
+            .contains("(redacted)")
+            .doesNotContain(MARKER);
+      }
+      assertThat(
+              cloneWithGit(node, "--filter=blob:none", "--no-checkout")
+                  .assertExitCode(128)
+                  .stderr())
+          .contains("message is blob=");
+      cloneWithGit(node, "--depth=1", "--filter=blob:none", "--no-checkout").assertExitCode(0);
+      try (PitonClient client = PitonClient.connect(node.url(), CLUSTER.getToken())) {
+        assertThatThrownBy(() -> client.getGitIndex().readCommit(ChangesetId.parse(leak)))
+            .hasMessageContaining("is redacted");
+      }
+    }
+    for (String target : List.of("/v1/land", "/v1/drafts")) {
+      assertRedacted(
+          api.sendRequest(
+              "POST",
+              target,
+              JsonMapper.shared().writeValueAsBytes(createChange.apply("message/again"))));
+    }
+    AccessChecks.changePolicy(CLUSTER, "unredact", hashText(message));
   }
 }

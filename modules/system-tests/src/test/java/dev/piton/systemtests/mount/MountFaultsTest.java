@@ -229,4 +229,27 @@ class MountFaultsTest {
     job.runScript("cd edited; test ! -e reboot/later; piton land -m Resumed");
     assertThat(job.runScript("piton cat reboot/renamed/file")).isEqualTo("old\nnew");
   }
+
+  @Test
+  void redactionDropsCachedPagesAfterTheHelperHasEnded() {
+    String leak = landBesideHost(Map.of("orphan/secret", "orphan marker"));
+    landBesideHost(Map.of("orphan/secret", "empty"));
+    String blob =
+        job.runScript(
+            "piton mount src --rev " + leak + " >&2; sha256sum src/orphan/secret | cut -c-64");
+    List<ProcessHandle> helpers = listHelperProcesses();
+    helpers.forEach(ProcessHandle::destroyForcibly);
+    helpers.forEach(Processes::waitForExit);
+    cluster.waitForLogMessage(host, "the mount helper has ended");
+
+    cluster.createCommand("redact", blob).runSuccessfully();
+
+    Polling.waitUntil(
+        "the read to fail",
+        () ->
+            job.createCommand("cat src/orphan/secret")
+                .run()
+                .stderr()
+                .contains("Input/output error"));
+  }
 }

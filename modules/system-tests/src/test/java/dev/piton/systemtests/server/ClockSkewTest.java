@@ -1,5 +1,6 @@
 package dev.piton.systemtests.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -158,6 +159,38 @@ class ClockSkewTest {
           .allSatisfy(changeset ->
               assertThat(OffsetDateTime.parse(changeset.get("time").asString()).toInstant())
                   .isBefore(Instant.now().plusSeconds(60)));
+    }
+  }
+
+  @Test
+  void storeWithASlowClockNeitherAcceptsAnExpiredTokenNorSignsOneWhileAnotherIsDown()
+      throws IOException {
+    assumeTrue(Files.exists(LIBRARY), "libfaketime is not installed");
+    try (TestCluster cluster = TestCluster.startSmall()) {
+      TestNode slow = cluster.getNodes("store").getFirst();
+      String token = issueToken(cluster, "1s");
+      cluster.stopNode(slow, Signal.TERM);
+      cluster.startNode(
+          slow, createClockVariables(Files.writeString(cluster.allocatePath(), "-600")));
+      Polling.waitUntil("the majority's time", () -> readStatus(slow, token, "/v1/status") == 401);
+
+      cluster.stopNode(cluster.getNodes("store").getLast(), Signal.KILL);
+
+      Polling.waitUntil(
+          "the loss of the majority's time", () -> readStatus(slow, token, "/v1/status") != 401);
+      assertThat(readStatus(slow, token, "/v1/status")).isEqualTo(503);
+      String form =
+          "grant_type=urn:ietf:params:oauth:grant-type:token-exchange"
+              + "&subject_token_type=urn:ietf:params:oauth:token-type:jwt&subject_token="
+              + token;
+      assertThat(
+              new String(
+                  cluster
+                      .getApi(slow)
+                      .sendRequest("POST", "/v1/token", form.getBytes(UTF_8))
+                      .body(),
+                  UTF_8))
+          .contains("confirms this node's clock");
     }
   }
 }
