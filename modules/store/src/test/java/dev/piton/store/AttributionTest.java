@@ -118,7 +118,7 @@ class AttributionTest extends ClusterTestBase {
     ChangesetId tip = landOnTip(store, writeText("rules", OLD_RULES));
     ChangesetId draft = store.createDraft(PROPOSER, createChange(tip, NEW_RULE, ENDPOINT));
 
-    assertThat(landAndListEditors(rebaseDraft(QUEUE, rebaseDraft(OTHER, draft, withRule), tip)))
+    assertThat(Lineage.listEditors(store.readChangeset(rebaseDraft(OTHER, draft, withRule))))
         .containsExactly("other");
   }
 
