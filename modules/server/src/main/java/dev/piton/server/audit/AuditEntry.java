@@ -117,14 +117,25 @@ final class AuditEntry {
   private void addWrite(@Nullable Object write) {
     switch (write) {
       case Change change -> change.files().forEach(edit -> addPath(edit.path()));
-      case LandRequest.OfChange land -> addWrite(land.change());
-      case LandRequest.OfDraft land -> arguments.addValue("draft=" + land.draft());
-      case LandRequest.OfImport land -> arguments.addValue("commit_count=" + land.commits().size());
-      case ServiceCall call -> arguments.addValue(call.name());
+      case LandRequest land -> addLand(land);
+      case ServiceCall call ->
+          ServiceCallText.describeCall(call.name(), call.body()).forEach(arguments::addValue);
       case DraftUpdate update -> arguments.addValue(update);
       case List<?> list -> list.forEach(this::addWrite);
       case StoredObject object -> objects.addValue(object.id());
       case null, default -> {}
+    }
+  }
+
+  private void addLand(LandRequest request) {
+    switch (request) {
+      case LandRequest.OfChange land -> addWrite(land.change());
+      case LandRequest.OfDraft land -> arguments.addValue("draft=" + land.draft());
+      case LandRequest.OfImport land -> arguments.addValue("commit_count=" + land.commits().size());
+      case LandRequest.OnBranch land -> {
+        arguments.addValue("branch=" + land.branch());
+        addLand(land.request());
+      }
     }
   }
 

@@ -384,7 +384,7 @@ class RedactionTest {
   @Test
   void redactedMessageIsReplacedInQueriesAndRefusedToGit() {
     HttpApi api = CLUSTER.getApi();
-    String message = SECRET + "A line of a long description.\n".repeat(50);
+    String message = "message-marker\n" + "A line of a long description.\n".repeat(50);
     Function<String, Map<String, Object>> createChange =
         path ->
             Map.of(
@@ -411,7 +411,7 @@ class RedactionTest {
       for (String target : List.of("/v1/log?limit=3", "/v1/show?rev=" + leak, "/v1/drafts")) {
         assertThat(CLUSTER.getApi(node).getJson(target).toString())
             .contains("(redacted)")
-            .doesNotContain(MARKER);
+            .doesNotContain("message-marker");
       }
       assertThat(
               cloneWithGit(node, "--filter=blob:none", "--no-checkout")
