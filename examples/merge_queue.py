@@ -102,13 +102,15 @@ def is_requested(change: str, base: str, own_subject: str) -> bool:
     """A change that has landed in `base` is requested again only by its author's rebase onto a base that contains the land."""
     landed = run_piton("drafts", "--change", change, "--state", "landed")["drafts"]
     sequences = [read_sequence(draft["landed_as"]) for draft in landed]
-    land_sequence = max((each for each in sequences if each <= read_sequence(base)), default=None)
+    land_sequence = max((each for each in sequences if 0 < each <= read_sequence(base)), default=None)
     if land_sequence is None:
         return True
     drafts = [draft for state in ("open", "superseded") for draft in run_piton("drafts", "--change", change, "--state", state)["drafts"]]
     author = min([*landed, *drafts], key=parse_time)["subject"]
     return author != own_subject and any(
-        draft["subject"] == author and read_sequence(read_base(draft["changeset"])) >= land_sequence for draft in drafts
+        draft["subject"] == author and read_sequence(read_base(draft["changeset"])) >= land_sequence
+        for draft in drafts
+        if is_for_main(draft["changeset"])
     )
 
 
@@ -117,7 +119,13 @@ def parse_time(entry: dict[str, str]) -> datetime:
 
 
 def read_sequence(changeset: str) -> int:
-    return run_piton("show", "--rev", changeset)["sequence"]
+    """Returns -1 for a changeset of a release branch."""
+    sequence = run_piton("show", "--rev", changeset)["sequence"]
+    return -1 if sequence is None else sequence
+
+
+def is_for_main(draft: str) -> bool:
+    return not run_piton("show", "--rev", draft)["branch"]
 
 
 def read_base(draft: str) -> str:
@@ -141,7 +149,7 @@ def list_stack_changes(draft: str, projects: list[str]) -> dict[str, str]:
 def find_proposal(draft: str, change: str) -> str | None:
     """Returns the open draft of `change` if it has the files of `draft`, as a rebase over other projects does."""
     for entry in run_piton("drafts", "--change", change)["drafts"]:
-        if entry["changeset"] == draft or read_files(entry["changeset"]) == read_files(draft):
+        if entry["changeset"] == draft or (is_for_main(entry["changeset"]) and read_files(entry["changeset"]) == read_files(draft)):
             return entry["changeset"]
     return None
 
@@ -169,7 +177,7 @@ def land_proposed_draft(draft: str, changes: dict[str, str], projects: list[str]
 def land_change(change, options):
     replaced_draft = None
     while drafts := run_piton("drafts", "--change", change)["drafts"]:
-        if run_piton("show", "--rev", drafts[0]["changeset"])["branch"]:
+        if not is_for_main(drafts[0]["changeset"]):
             return "for a branch"
         draft = run_piton("rebase", "--not-as-author", "--draft", drafts[0]["changeset"])["changeset"]
         if draft == replaced_draft:

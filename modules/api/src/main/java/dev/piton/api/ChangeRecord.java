@@ -1,5 +1,9 @@
 package dev.piton.api;
 
+import dev.piton.model.BranchLink;
+import java.util.HashSet;
+import java.util.Set;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.model.Changeset;
@@ -126,11 +130,12 @@ public record ChangeRecord(
         || landings.getLast().changeset().toString().equals(findDropMarkerLand(last))) {
       return true;
     }
-    Changeset base = last;
-    while (base.isDraft()) {
-      base = reader.apply(requireNonNull(base.parent()));
+    ChangesetId id = members.getLast().draft;
+    while (reader.apply(id).isDraft()) {
+      id = requireNonNull(reader.apply(id).parent());
     }
-    return base.getPosition() >= landings.getLast().position();
+    ChangesetId base = id;
+    return landings.stream().allMatch(each -> BranchLink.isAncestor(each.changeset(), base, reader));
   }
 
   private static @Nullable String findDropMarkerLand(Changeset draft) {
@@ -162,7 +167,7 @@ public record ChangeRecord(
         .orElse(null);
   }
 
-  /** Returns the change's lands, by ascending sequence. */
+  /** Returns the change's lands on every target, by ascending position. */
   public List<DraftStatus.Landing> listLandings() {
     return members.stream()
         .flatMap(member -> Stream.ofNullable(member.landing))
@@ -170,46 +175,24 @@ public record ChangeRecord(
         .toList();
   }
 
-  /**
-   * Throws INVALID_REQUEST if a land of {@code draft} could bring to main what an amendment or a
-   * squash has kept off it. The conflict rule misses that, since neither lists a removed file.
-   *
-   * @param basePosition that of the stack which would land
-   */
-  public void checkLandable(
-      ChangesetId draft, long basePosition, Function<ChangesetId, Changeset> reader) {
+  /** Returns whether a member that is not abandoned has an amendment that {@code draft} lacks. */
+  public boolean isAmendedSince(ChangesetId draft, Function<ChangesetId, Changeset> reader) {
     int version = getMember(draft).version;
+    // A rewrite carries the amendment on, also if the amendment itself is abandoned.
+    Set<ChangesetId> amended = new HashSet<>();
     for (Member member : members) {
-      if (member.landing != null
-          && member.landing.position() > basePosition
-          && Lineage.isSquash(reader.apply(member.landing.changeset()).description())) {
-        throw PitonException.invalidRequest(
-            "the change of draft=%s has already landed, squashed into changeset=%s; rebase the stack first"
-                .formatted(draft, member.landing.changeset()));
-      }
-      if (member.version > version
-          && member.state != DraftState.ABANDONED
-          && Lineage.findPredecessor(reader.apply(member.draft), Lineage.Kind.AMENDMENT) != null) {
-        throw PitonException.invalidRequest(
-            "draft=%s was amended; land draft=%s, or rebase the stack onto it"
-                .formatted(draft, getLatest().draft));
+      if (member.version > version) {
+        Changeset changeset = reader.apply(member.draft);
+        if (Lineage.findPredecessor(changeset, Lineage.Kind.AMENDMENT) != null
+            || amended.contains(Lineage.findPredecessor(changeset))) {
+          if (member.state != DraftState.ABANDONED) {
+            return true;
+          }
+          amended.add(member.draft);
+        }
       }
     }
-  }
-
-  /**
-   * Precedes a land of {@code draft} as a changeset of its own. Throws INVALID_REQUEST if its edits
-   * have landed only below the top of a squash, which may have kept some of them off main.
-   */
-  public void checkNeverSquashed(ChangesetId draft, Function<ChangesetId, Changeset> reader) {
-    for (DraftStatus.Landing landing : listLandings()) {
-      Description landed = reader.apply(landing.changeset()).description();
-      if (Lineage.isSquash(landed) && !landing.draft().equals(landed.draft())) {
-        throw PitonException.invalidRequest(
-            "the change of draft=%s landed only within the squash changeset=%s, which may have omitted some of its content; squash the stack again"
-                .formatted(draft, landing.changeset()));
-      }
-    }
+    return false;
   }
 
   public DraftStatus getStatus(ChangesetId draft) {

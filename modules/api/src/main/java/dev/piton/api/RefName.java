@@ -105,4 +105,10 @@ public record RefName(Kind kind, String name) implements Comparable<RefName> {
   public static RefName readFrom(Decoder decoder) {
     return new RefName(decoder.readBoolean() ? Kind.TAG : Kind.BRANCH, decoder.readString());
   }
+
+
+  /** Describes the target of a draft or a land: {@code branch}, or main for null. */
+  public static String describeTarget(@Nullable String branch) {
+    return branch == null ? "main" : ofBranch(branch).describe();
+  }
 }

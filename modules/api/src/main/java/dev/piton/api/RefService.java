@@ -183,4 +183,19 @@ public final class RefService {
               .formatted(base, branch.name().describe()));
     }
   }
+
+
+  /**
+   * Precedes a rewrite of {@code draft} that names no branch. An imported changeset records none,
+   * so only the bases tell whether the rewrite would cross between main and a branch.
+   */
+  public static void checkSameSide(ChangesetId draft, Changeset oldBase, Changeset newBase) {
+    if (oldBase.isOnMain() != newBase.isOnMain()) {
+      throw PitonException.invalidRequest(
+          (oldBase.isOnMain()
+                  ? "draft=%s is for main, and onto is off main; to move it, name onto=branch:NAME"
+                  : "draft=%s builds on a release branch; name that as onto=branch:NAME, or copy the draft to main with piton cherry-pick")
+              .formatted(draft));
+    }
+  }
 }

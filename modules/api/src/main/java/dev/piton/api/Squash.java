@@ -1,5 +1,8 @@
 package dev.piton.api;
 
+import java.util.Set;
+import java.util.HashSet;
+
 import static java.util.Objects.requireNonNullElse;
 
 import dev.piton.model.Changeset;
@@ -42,7 +45,22 @@ public final class Squash {
                     file.path(),
                     file.value(),
                     file.copySource() == null ? null : file.copySource().path())));
-    return addEdits(draftEdits);
+    addEdits(draftEdits);
+    if (Lineage.findReverted(draft) != null) {
+      // A revert copies only what it renames, so the file that it writes at a source is another.
+      Set<RepositoryPath> sources = new HashSet<>();
+      for (FileEdit edit : draftEdits) {
+        if (edit instanceof FileEdit.Write write && write.copyFrom() != null) {
+          sources.add(write.copyFrom());
+        }
+      }
+      for (FileEdit edit : draftEdits) {
+        if (edit instanceof FileEdit.Write write && write.copyFrom() == null && sources.contains(write.path())) {
+          origins.put(write.path(), Optional.empty());
+        }
+      }
+    }
+    return this;
   }
 
   /** Adds the edits of the next draft, whose copy sources refer to the result so far. */

@@ -24,6 +24,14 @@ public final class StoredDraftKeys {
   /** A key with this prefix names its subject's draft whatever the author is, too. */
   public static final String EXACT_PREFIX = "piton-exact:";
 
+  /**
+   * A key with this prefix names nothing. It stages a draft that is never listed, and that its
+   * subject can land all the same, so a refused land leaves nothing that a queue could find.
+   */
+  public static final String LAND_ONLY_PREFIX = "piton-land-only:";
+
+  private static final String LAND_ONLY_EXTENSION = "land_only";
+
   private StoredDraftKeys() {}
 
   /**
@@ -35,6 +43,11 @@ public final class StoredDraftKeys {
       return draft;
     }
     Description description = draft.description();
+    if (key.startsWith(LAND_ONLY_PREFIX)) {
+      Map<String, String> extensions = new HashMap<>(description.extensions());
+      extensions.put(LAND_ONLY_EXTENSION, "true");
+      return copyDraft(draft, description.time(), extensions);
+    }
     if (key.startsWith(EXACT_PREFIX)) {
       return withStoredKey(draft, computeExactKey(description.subject(), key));
     }
@@ -65,6 +78,11 @@ public final class StoredDraftKeys {
   public static String computeExactKey(String subject, String key) {
     return Digest.compute(new Encoder().writeString(key).writeString(subject).toByteArray())
         .toString();
+  }
+
+  /** False also if a leader of release 0.7.0 staged {@code draft} with {@link #LAND_ONLY_PREFIX}. */
+  public static boolean isLandOnly(Changeset draft) {
+    return draft.description().extensions().containsKey(LAND_ONLY_EXTENSION);
   }
 
   public static @Nullable String findKey(Changeset draft) {

@@ -1,5 +1,7 @@
 package dev.piton.client;
 
+import dev.piton.api.query.ConflictException;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -210,12 +212,8 @@ public final class PitonClient extends HttpRepository implements Queries, Rewrit
     // A retry onto a newer tip would be another draft. With resolutions, the node requires an id.
     Revision pinned = files.isEmpty() ? onto.pinIn(this) : onto;
     Boolean asAuthor = rights == AuthorRights.DEFAULT ? null : rights == AuthorRights.RESTORE;
-    return postJson(
-            caller.ensureDraftKey(),
-            "/v1/rebase",
-            new Bodies.Rebase(draft, pinned.toString(), files.isEmpty() ? null : files, asAuthor),
-            Bodies.Created.class)
-        .changeset();
+    return postRewrite(caller, "/v1/rebase", onto,
+            new Bodies.Rebase(draft, pinned.toString(), files.isEmpty() ? null : files, asAuthor));
   }
 
   @Override
@@ -223,12 +221,7 @@ public final class PitonClient extends HttpRepository implements Queries, Rewrit
       Caller caller, ChangesetId changeset, Revision onto, @Nullable String author) {
     // A retry onto a newer tip would be another draft.
     Revision pinned = onto.pinIn(this);
-    return postJson(
-            caller.ensureDraftKey(),
-            "/v1/revert",
-            new Bodies.Revert(changeset, pinned.toString(), author),
-            Bodies.Created.class)
-        .changeset();
+    return postRewrite(caller, "/v1/revert", onto, new Bodies.Revert(changeset, pinned.toString(), author));
   }
 
   @Override
@@ -236,12 +229,13 @@ public final class PitonClient extends HttpRepository implements Queries, Rewrit
       Caller caller, ChangesetId changeset, Revision onto, List<FileEdit> resolutions) {
     List<Bodies.File> files = uploadResolutions(caller, Resolution.ofEdits(null, resolutions));
     Revision pinned = files.isEmpty() ? onto.pinIn(this) : onto;
-    return postJson(
-            caller.ensureDraftKey(),
-            "/v1/cherry-pick",
-            new Bodies.CherryPick(changeset, pinned.toString(), files.isEmpty() ? null : files),
-            Bodies.Created.class)
-        .changeset();
+    return postRewrite(caller, "/v1/cherry-pick", onto,
+            new Bodies.CherryPick(changeset, pinned.toString(), files.isEmpty() ? null : files));
+  }
+
+  private ChangesetId postRewrite(Caller caller, String target, Revision onto, Object body) {
+    return ConflictException.runRewrite(
+        onto, () -> postJson(caller.ensureDraftKey(), target, body, Bodies.Created.class).changeset());
   }
 
   private List<Bodies.File> uploadResolutions(Caller caller, List<Resolution> resolutions) {

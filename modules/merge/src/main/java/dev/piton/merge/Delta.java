@@ -1,5 +1,9 @@
 package dev.piton.merge;
 
+import dev.piton.api.Lineage;
+import java.util.Set;
+import java.util.stream.Collectors;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Repository;
@@ -14,12 +18,16 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
-/** The change that a merge applies: from the base to their side. */
-record Delta(NavigableMap<RepositoryPath, Difference> changes, RecordedRenames records) {
+/**
+ * The change that a merge applies: from the base to their side.
+ *
+ * @param contestedPaths modified files that may instead have moved, and been replaced by others
+ */
+record Delta(NavigableMap<RepositoryPath, Difference> changes, RecordedRenames records, Set<RepositoryPath> contestedPaths) {
   static Delta of(List<Difference> differences, RecordedRenames records) {
     NavigableMap<RepositoryPath, Difference> changes = new TreeMap<>();
     differences.forEach(difference -> changes.put(difference.path(), difference));
-    return new Delta(changes, records);
+    return new Delta(changes, records, Set.of());
   }
 
   /** Reads the old values in one walk, so its round trips do not grow with the depth. */
@@ -27,11 +35,24 @@ record Delta(NavigableMap<RepositoryPath, Difference> changes, RecordedRenames r
     List<FileChange> files = readFiles(repository, changeset);
     PathValues parent = new PathValues(repository, readParentRoot(repository, changeset));
     parent.loadPaths(files.stream().map(FileChange::path).toList());
-    return of(
+    Delta delta = of(
         files.stream()
             .map(file -> new Difference(file.path(), parent.getFile(file.path()), file.value()))
             .toList(),
         RecordedRenames.readAllRecords(repository, changeset));
+    return Lineage.hasCollision(changeset) ? delta.withContestedPaths(delta.listModifiedSources()) : delta;
+  }
+
+  /** Returns the files that are both copied and modified in place, as the records have it. */
+  private Set<RepositoryPath> listModifiedSources() {
+    return records.copySources().values().stream()
+        .filter(path -> changes.containsKey(path) && !isAdded(path) && !isDeleted(path))
+        .filter(path -> !records.renames().containsKey(path) && !records.copySources().containsKey(path))
+        .collect(Collectors.toSet());
+  }
+
+  private Delta withContestedPaths(Set<RepositoryPath> paths) {
+    return new Delta(changes, records, paths);
   }
 
   /** Returns the change that undoes this one. */
@@ -40,7 +61,7 @@ record Delta(NavigableMap<RepositoryPath, Difference> changes, RecordedRenames r
         changes.values().stream()
             .map(change -> new Difference(change.path(), change.newValue(), change.oldValue()))
             .toList(),
-        records.invertRenames());
+        records.invertRenames()).withContestedPaths(contestedPaths);
   }
 
   /** Throws TOO_LARGE past {@link TreeMerge#MAX_FILE_COUNT}. */

@@ -1,5 +1,8 @@
 package dev.piton.merge;
 
+import dev.piton.api.ChangeRecord;
+import dev.piton.api.DraftStatus;
+
 import static java.util.Objects.requireNonNullElse;
 
 import dev.piton.api.Blobs;
@@ -86,7 +89,7 @@ public final class DraftRewriter implements Rewrites {
                     onto,
                     rebase.closesEmptyStack()
                         ? "such a draft does not stay open"
-                        : "its state is unchanged, since onto is a draft"),
+                        : "its state is unchanged, since onto is a draft or has another target"),
             null);
       }
       if (top != null) {
@@ -184,14 +187,34 @@ public final class DraftRewriter implements Rewrites {
   /** Elsewhere a revert would silently skip the files that lack the change. */
   private void checkRevertible(Ancestry source, Ancestry onto) {
     Step top = source.getTop();
-    if (source.findCommonPosition(onto) == top.position()) {
+    boolean isInOnto = source.findCommonPosition(onto) == top.position();
+    if (isInOnto && !top.changeset().isDraft()) {
       return;
     }
     ChangesetId draft = requireNonNullElse(top.changeset().description().draft(), top.id());
-    if (!new LandedDrafts(Ancestry.readAncestry(repository, draft), onto).containsTop()) {
+    LandedDrafts landed = new LandedDrafts(Ancestry.readAncestry(repository, draft), onto);
+    if (!Lineage.isSquash(top.changeset().description())) {
+      checkNotSquashed(source, onto, landed.findRecord(draft));
+    }
+    if (!isInOnto && !landed.containsTop()) {
       throw PitonException.invalidRequest(
           "changeset=%s is not in onto=%s, so it cannot be reverted there; rebase or update first"
               .formatted(top.id(), onto.getTop().id()));
+    }
+  }
+
+
+  /** The inverse of one draft of a squash would restore what the squash omitted. */
+  private void checkNotSquashed(Ancestry source, Ancestry onto, @Nullable ChangeRecord record) {
+    for (DraftStatus.Landing landing :
+        record == null ? List.<DraftStatus.Landing>of() : record.listLandings()) {
+      if (!source.contains(landing)
+          && (source.getTop().changeset().isDraft() || onto.contains(landing))
+          && Lineage.isSquash(repository.readChangeset(landing.changeset()).description())) {
+        throw PitonException.invalidRequest(
+            "changeset=%s landed only within the squash changeset=%s; revert that"
+                .formatted(source.getTop().id(), landing.changeset()));
+      }
     }
   }
 }

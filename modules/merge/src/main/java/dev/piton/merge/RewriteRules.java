@@ -1,5 +1,8 @@
 package dev.piton.merge;
 
+import java.util.Objects;
+import dev.piton.api.RefName;
+
 import dev.piton.api.ChangeRecord;
 import dev.piton.api.DraftState;
 import dev.piton.api.Lineage;
@@ -16,8 +19,9 @@ import org.jspecify.annotations.Nullable;
  * a change, or correct a resolution. Only an explicit request restores anything else.
  *
  * @param onto the revision that the request names
+ * @param branch the target of the result; null for main
  */
-record RewriteRules(LandedDrafts drafts, Ancestry onto, String subject, AuthorRights rights) {
+record RewriteRules(LandedDrafts drafts, Ancestry onto, @Nullable String branch, String subject, AuthorRights rights) {
   /** Returns whether the caller has an author's rights in a change of {@code proposer}. */
   boolean isAuthor(String proposer) {
     return rights != AuthorRights.NONE && subject.equals(proposer);
@@ -35,8 +39,18 @@ record RewriteRules(LandedDrafts drafts, Ancestry onto, String subject, AuthorRi
   @Nullable PitonException findReplacement(
       ChangeRecord record, ChangesetId draft, boolean isTop, boolean isReviewed) {
     ChangesetId latest = record.getLatest().draft();
-    if (drafts.hasSameEdits(draft, latest)
-        || (isTop && mayRestore(record))
+    if (undoesMove(record, draft)) {
+      return new PitonException(
+          ErrorCode.CONFLICT,
+          "%sdraft=%s was moved to %s as draft=%s; piton cherry-pick copies it, and subject=%s can move it again with as_author=true or piton rebase --as-author"
+              .formatted(
+                  isTop ? "" : "the lower ",
+                  draft,
+                  RefName.describeTarget(findBranch(latest)),
+                  latest,
+                  PitonException.quoteValue(record.proposer())));
+    }
+    if (drafts.hasSameEdits(draft, latest) || (isTop && mayRestore(record))
         || (isReviewed && isCorrection(record, draft))) {
       return null;
     }
@@ -50,6 +64,24 @@ record RewriteRules(LandedDrafts drafts, Ancestry onto, String subject, AuthorRi
                 isTop
                     ? "rebase that draft instead"
                     : "rebase that draft first, and this stack onto the result"));
+  }
+
+  /** Returns whether the change already has the target of the result. */
+  boolean hasTarget(ChangeRecord record) {
+    return Objects.equals(branch, findBranch(record.getLatest().draft()));
+  }
+
+  /** Once the moved draft has landed, its author's rebase of an earlier one displaces nothing. */
+  private boolean undoesMove(ChangeRecord record, ChangesetId draft) {
+    ChangeRecord.Member latest = record.getLatest();
+    return !hasTarget(record)
+        && !Objects.equals(findBranch(draft), findBranch(latest.draft()))
+        && !mayRestore(record)
+        && !(latest.state() == DraftState.LANDED && isAuthor(record.proposer()));
+  }
+
+  private @Nullable String findBranch(ChangesetId draft) {
+    return onto.repository().readChangeset(draft).findBranch();
   }
 
   /**

@@ -100,10 +100,13 @@ final class StackRebase {
           this.onto.getLandedTop().id(),
           RefService.readRef(repository, RefName.ofBranch(branch)),
           repository::readChangeset);
+    } else {
+      RefService.checkSameSide(
+          stack.getTop().id(), stack.getLandedTop().changeset(), this.onto.getLandedTop().changeset());
     }
     content = new DraftContent(repository, caller);
     landedDrafts = new LandedDrafts(stack, this.onto);
-    rules = new RewriteRules(landedDrafts, this.onto, caller.subject(), rights);
+    rules = new RewriteRules(landedDrafts, this.onto, branch, caller.subject(), rights);
     hasResolutions = !resolutions.isEmpty();
     for (Resolution resolution : resolutions) {
       this.resolutions
@@ -146,10 +149,14 @@ final class StackRebase {
 
   /**
    * Returns whether a rebase that leaves no draft supersedes its sources. A draft {@code onto} may
-   * never land, and nothing would then propose their edits.
+   * never land, and nothing would then propose their edits. Nor does another target stand in for theirs.
    */
   boolean closesEmptyStack() {
-    return !onto.getTop().changeset().isDraft() || hasResolutions;
+    return keepsTarget(stack.getTop()) && (!onto.getTop().changeset().isDraft() || hasResolutions);
+  }
+
+  private boolean keepsTarget(Step draft) {
+ return Objects.equals(branch, draft.changeset().findBranch());
   }
 
   /** Stages the drafts up to the first conflict, and that draft with its markers. */
@@ -200,7 +207,7 @@ final class StackRebase {
   private boolean isInPlace(List<PendingDraft> drafts) {
     return !hasResolutions
         && !drafts.isEmpty()
-        && Objects.equals(branch, stack.getTop().changeset().findBranch())
+        && keepsTarget(stack.getTop())
         && onto.getTop().id().equals(drafts.getFirst().draft().changeset().parent())
         && drafts.stream().map(each -> each.draft().id()).allMatch(this::isCurrent);
   }
@@ -208,7 +215,7 @@ final class StackRebase {
   private boolean isCurrent(ChangesetId draft) {
     ChangeRecord record = landedDrafts.findRecord(draft);
     return record == null
-        || (!record.isDiscarded() && landedDrafts.hasSameEdits(draft, record.getLatest().draft()));
+        || (!record.isDiscarded() && rules.hasTarget(record) && landedDrafts.hasSameEdits(draft, record.getLatest().draft()));
   }
 
   private AppliedChange applyDraft(PendingDraft pending) {
@@ -265,9 +272,9 @@ final class StackRebase {
     if (edits.isEmpty()) {
       // A resolution that leaves nothing also replaces the change's open draft on a later base.
       ChangesetId open = isResolved && record != null ? record.findOpenDraft() : null;
-      droppedDrafts.add(
+      if (keepsTarget(draft)) {droppedDrafts.add(
           new DraftUpdate.DroppedDraft(
-              requireNonNullElse(open, draft.id()), onto.getLandedTop().position()));
+              requireNonNullElse(open, draft.id()), onto.getLandedTop().position()));}
       listedFiles.forEach(file -> orphanedPaths.add(file.path()));
       MergeMemory.getCurrent()
           .retainBytes(

@@ -141,19 +141,20 @@ public final class TreeMerge {
       RepositoryPath target = theirRenames.paths().get(path);
       Version written =
           theirTargets.contains(path) ? null : Version.ofNullable(path, change.newValue());
+      // Such a file merges as a deletion and an addition, so any change of ours to it conflicts.
+      boolean isContested = delta.contestedPaths().contains(path);
       if (change.oldValue() != null) {
         RepositoryPath ourPath = ourLocations.paths().get(path);
         TrackedFile file =
             new TrackedFile(
                 new Version(path, change.oldValue()),
                 ourPath == null ? null : Version.ofNullable(ourPath, ours.getFile(ourPath)),
-                target == null ? written : Version.ofNullable(target, getChangedFile(target)));
+                target != null ? Version.ofNullable(target, getChangedFile(target)) : isContested ? null : written);
         file.isLocationUnknown =
-            ourLocations.unknownPaths().contains(path)
-                || theirRenames.unknownPaths().contains(path);
+            isContested || ourLocations.unknownPaths().contains(path) || theirRenames.unknownPaths().contains(path);
         files.add(file);
       }
-      if (written != null && (change.oldValue() == null || target != null)) {
+      if (written != null && (change.oldValue() == null || target != null || isContested)) {
         files.add(new TrackedFile(null, null, written));
       }
     }

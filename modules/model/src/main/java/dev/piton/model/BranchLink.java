@@ -23,6 +23,9 @@ public record BranchLink(long position, int depth, List<ChangesetId> ancestors) 
   /** Names the branch on which a changeset landed, or for which a draft was made. */
   public static final String BRANCH_KEY = "branch";
 
+  /** Marks a draft whose branch no request named, for it or for a draft below it. */
+  public static final String INHERITED_KEY = "inherited";
+
   static final String POSITION_KEY = "position";
   private static final String DEPTH_KEY = "depth";
   private static final String ANCESTORS_KEY = "ancestors";
@@ -75,6 +78,10 @@ public record BranchLink(long position, int depth, List<ChangesetId> ancestors) 
       current = reader.apply(currentId);
     }
     return currentId.equals(id);
+  }
+
+  public static boolean isInherited(Changeset draft) {
+    return draft.description().extensions().containsKey(INHERITED_KEY);
   }
 
   /** Returns the sequence of the last ancestor on main. */

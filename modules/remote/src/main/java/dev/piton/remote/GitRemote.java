@@ -121,7 +121,7 @@ public final class GitRemote {
         url instanceof RemoteUrl.View view
             ? new ViewNamespace(objects, view, listedViews)
             : openRepositoryBases();
-    return new ReceivePack(objects, bases, caller)
+    return new ReceivePack(objects, url, bases, caller)
         .serveRequest(new BufferedInputStream(body), new PacketWriter(output));
   }
 

@@ -27,7 +27,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The push side of gitprotocol-pack(5), which has no v2. It serves one request. */
-record ReceivePack(GitObjects objects, PushedStack.BaseFinder bases, Caller caller) {
+record ReceivePack(GitObjects objects, RemoteUrl url, PushedStack.BaseFinder bases, Caller caller) {
   private static final String REVIEW_PREFIX = "refs/for/";
   private static final String SIDE_BAND = "side-band-64k";
   private static final String REPORT_STATUS = "report-status";
@@ -96,7 +96,7 @@ record ReceivePack(GitObjects objects, PushedStack.BaseFinder bases, Caller call
         ReceivedPack pack = ReceivedPack.read(body);
         updates.forEach((ref, id) -> {
           try {
-            messages.addAll(updateRef(ref, id, pack));
+            messages.addAll(updateRef(ref, id, pack, request.shallowCommits()));
           } catch (PitonException e) {
             refusals.put(ref, e);
           }
@@ -112,7 +112,7 @@ record ReceivePack(GitObjects objects, PushedStack.BaseFinder bases, Caller call
     return messages;
   }
 
-  private List<String> updateRef(String ref, GitId id, ReceivedPack pack) {
+  private List<String> updateRef(String ref, GitId id, ReceivedPack pack, List<GitId> shallowCommits) {
     RequestContext.getCurrent().restartDeadline();
     RefName name = parseTarget(ref);
     boolean isReview = ref.startsWith(REVIEW_PREFIX);
@@ -125,13 +125,16 @@ record ReceivePack(GitObjects objects, PushedStack.BaseFinder bases, Caller call
       }
       return List.of(PushedRefs.createRef(repository, caller, name, id, pack));
     }
-    Push push =
-        new Push(
-            objects,
-            caller,
-            pack,
-            PushedStack.findStack(id, pack, bases),
-            name == null ? null : name.name());
+    PushedStack stack = PushedStack.findStack(id, pack, bases);
+    String branch = name == null ? null : name.name();
+    if (url instanceof RemoteUrl.View view) {
+      ReplayedSnapshots.checkView(stack);
+      // Every view is listed as main.
+      branch = branch == null ? view.revision().findBranch() : branch;
+    } else {
+      ReplayedSnapshots.checkShallow(stack, shallowCommits, repository.getGitIndex());
+    }
+    Push push = new Push(objects, caller, pack, stack, branch);
     return isReview ? push.createDrafts() : push.landCommits();
   }
 

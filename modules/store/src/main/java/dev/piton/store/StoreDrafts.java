@@ -1,5 +1,7 @@
 package dev.piton.store;
 
+import dev.piton.api.Lineage;
+
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
 import dev.piton.api.ChangeRecord;
@@ -138,6 +140,10 @@ final class StoreDrafts implements DraftService {
       boolean isListed,
       Function<Repository, ChangesetId> remoteWrite) {
     caller.checkCanWrite();
+    if (change.lineage() != null && change.lineage().kind() == Lineage.Kind.AMENDMENT) {
+      // An amendment that is not recorded would leave its predecessor able to land.
+      logClient.requireClusterVersion(ClusterVersion.V7, "an amendment");
+    }
     return router.routeRepeatable(
         () -> writer.createDraft(caller, change, isListed),
         remoteWrite,

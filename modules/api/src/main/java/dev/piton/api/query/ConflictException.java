@@ -1,5 +1,8 @@
 package dev.piton.api.query;
 
+import dev.piton.api.Revision;
+import java.util.function.Supplier;
+
 import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.FileMode;
@@ -33,12 +36,19 @@ public final class ConflictException extends PitonException {
       @Nullable FileMode mode) {}
 
   private final transient ChangesetId onto;
+  private final transient @Nullable String branch;
   private final transient @Nullable ChangesetId draft;
   private final transient List<Conflict> conflicts;
 
   public ConflictException(
       String message, ChangesetId onto, @Nullable ChangesetId draft, List<Conflict> conflicts) {
+    this(message, onto, null, draft, conflicts);
+  }
+
+  private ConflictException(
+      String message, ChangesetId onto, @Nullable String branch, @Nullable ChangesetId draft, List<Conflict> conflicts) {
     super(ErrorCode.CONFLICT, message);
+    this.branch = branch;
     this.onto = onto;
     this.draft = draft;
     this.conflicts = List.copyOf(conflicts);
@@ -47,6 +57,28 @@ public final class ConflictException extends PitonException {
   /** Returns the changeset onto which the change was applied. */
   public ChangesetId getOnto() {
     return onto;
+  }
+
+  /**
+   * Returns the {@code onto} of the request with resolutions. Unlike {@link #getOnto}, it keeps the
+   * branch that the first request named.
+   */
+  public Revision getOntoRevision() {
+    return Revision.ofTip(branch).pinTo(onto);
+  }
+
+  /** Returns this conflict for a request that named {@code newBranch}, or main for null. */
+  public ConflictException withBranch(@Nullable String newBranch) {
+    return new ConflictException(String.valueOf(getMessage()), onto, newBranch, draft, conflicts);
+  }
+
+  /** Runs a rewrite onto {@code onto}, and adds its branch to a conflict. */
+  public static ChangesetId runRewrite(Revision onto, Supplier<ChangesetId> rewrite) {
+    try {
+      return rewrite.get();
+    } catch (ConflictException e) {
+      throw e.withBranch(onto.findBranch());
+    }
   }
 
   /** Returns the draft of the stack that conflicts, or null for a revert. */

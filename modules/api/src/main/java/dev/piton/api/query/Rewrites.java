@@ -16,7 +16,7 @@ public interface Rewrites {
    * unless {@code onto} names another branch.
    *
    * @param resolutions for each conflicting draft so far, its file at each conflicting path, and
-   *     any file to add. With these, {@code onto} is the id in the {@link ConflictException}
+   *     any file to add. With these, {@code onto} is {@link ConflictException#getOntoRevision}
    * @throws ConflictException for the lowest draft that has a conflict without a resolution
    * @throws PitonException with the reason EMPTY_REBASE if no draft remains
    */
@@ -39,11 +39,12 @@ public interface Rewrites {
     return rebaseDraft(caller, draft, onto, List.of());
   }
 
-  /** Resolutions fit one changeset, so they are INVALID_REQUEST unless {@code onto} is an id. */
+  /** Resolutions fit one changeset, so they are INVALID_REQUEST unless {@code onto} has an id. */
   static void checkPinned(Revision onto) {
     if (!(onto instanceof Revision.Id) && (onto.findBranch() == null || onto.isMoving())) {
       throw PitonException.invalidRequest(
-          "resolutions need the changeset id from the conflict's onto, not onto=" + onto);
+          "resolutions need the conflict's onto, which is %s, not onto=%s"
+ .formatted(onto.findBranch() == null ? "a changeset id" : "branch:" + onto.findBranch() + ":ID", onto));
     }
   }
 

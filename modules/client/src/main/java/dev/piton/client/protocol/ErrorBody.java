@@ -1,5 +1,7 @@
 package dev.piton.client.protocol;
 
+import dev.piton.api.Revision;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.piton.api.AbandonedDraftException;
 import dev.piton.api.MainUnavailableException;
@@ -23,6 +25,7 @@ public record ErrorBody(Detail error) {
   /**
    * @param reason the name of an {@link ErrorReason}
    * @param landed on an error of a land: "no" or "unknown"
+   * @param onto an id, or branch:NAME:ID
    * @param draft the draft that conflicts in a rebase, or the abandoned one that a key names
    * @param settled true if no other attempt of the land can succeed either
    */
@@ -34,7 +37,7 @@ public record ErrorBody(Detail error) {
       @Nullable String landed,
       @Nullable List<RepositoryPath> paths,
       @Nullable List<ConflictException.Conflict> conflicts,
-      @Nullable ChangesetId onto,
+      @Nullable String onto,
       @Nullable ChangesetId draft,
       @Nullable ChangesetId lastKnown,
       @Nullable Boolean settled) {}
@@ -49,7 +52,7 @@ public record ErrorBody(Detail error) {
             landed,
             conflict == null ? null : conflict.getPaths(),
             conflict == null ? null : conflict.getConflicts(),
-            conflict == null ? null : conflict.getOnto(),
+            conflict == null ? null : conflict.getOntoRevision().toString(),
             error instanceof AbandonedDraftException abandoned
                 ? abandoned.getDraft()
                 : conflict == null ? null : conflict.getDraft(),
@@ -107,8 +110,7 @@ public record ErrorBody(Detail error) {
     if (detail.onto() != null
         && detail.conflicts() != null
         && detail.conflicts().stream().allMatch(Objects::nonNull)) {
-      return new ConflictException(
-          detail.message(), detail.onto(), detail.draft(), detail.conflicts());
+      return parseConflict(detail, detail.onto(), detail.conflicts());
     }
 
     if (detail.draft() != null && detail.code().equals(ErrorCode.INVALID_REQUEST.getWireName())) {
@@ -123,5 +125,17 @@ public record ErrorBody(Detail error) {
                 : new PitonException(
                     code, ErrorReason.tryParse(detail.reason()), detail.message(), null))
         .orElse(null);
+  }
+
+
+  private static @Nullable ConflictException parseConflict(
+      Detail detail, String onto, List<ConflictException.Conflict> conflicts) {
+    try {
+      ChangesetId id = ChangesetId.parse(onto.substring(onto.lastIndexOf(':') + 1));
+      return new ConflictException(detail.message(), id, detail.draft(), conflicts)
+          .withBranch(Revision.parse(onto).findBranch());
+    } catch (PitonException _) {
+      return null;
+    }
   }
 }

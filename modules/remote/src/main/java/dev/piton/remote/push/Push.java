@@ -1,5 +1,8 @@
 package dev.piton.remote.push;
 
+import java.util.Objects;
+import dev.piton.query.read.DraftStack;
+
 import dev.piton.api.Caller;
 import dev.piton.api.DraftState;
 import dev.piton.api.DraftStatus;
@@ -64,9 +67,11 @@ public final class Push {
                 + " is already on "
                 + (changeset.isOnMain() ? "main" : "a branch"));
       }
+      checkBaseDraft(base);
       return List.of("Draft " + base);
     }
     checkRelated();
+    checkNotAbandoned(base);
     StackConverter converter = new StackConverter(objects, pack, stack);
     List<ConvertedCommit> commits = converter.convertCommits(caller::checkCanDraft);
     converter.uploadBlobs(caller);
@@ -124,21 +129,19 @@ public final class Push {
     List<ConvertedCommit> commits = converter.convertCommits(caller::checkCanLand);
     converter.uploadBlobs(caller);
     PushedDrafts drafts = new PushedDrafts(repository, caller, baseId, commits, branch);
-    if (drafts.hasEarlierDraft()) {
-      return land(new LandRequest.OfDraft(getLandKey(), drafts.listDrafts().getLast()));
-    }
-    if (commits.size() == 1 && !base.isDraft()) {
+    if (commits.size() == 1 && !base.isDraft() && !drafts.hasEarlierDraft()) {
       return land(new LandRequest.OfChange(getLandKey(), commits.getFirst().toChange(baseId)));
     }
-    List<ChangesetId> landDrafts = drafts.listLandDrafts();
+    ChangesetId top = drafts.stageLand();
     try {
-      return land(new LandRequest.OfDraft(getLandKey(), landDrafts.getLast()));
+      return land(new LandRequest.OfDraft(getLandKey(), top));
     } catch (PitonException e) {
-      // After a transient error, a repeated push lands the same drafts.
-      if (!e.getCode().isTransient()) {
-        abandonDrafts(landDrafts, e);
+      // An attempt that was still on its way has taken the key, with drafts of its own.
+      LandResult.Landed earlier = e.getCode() == ErrorCode.INVALID_REQUEST ? findEarlierLand() : null;
+      if (earlier == null) {
+        throw e;
       }
-      throw e;
+      return earlier;
     }
   }
 
@@ -154,14 +157,28 @@ public final class Push {
     };
   }
 
-  private void abandonDrafts(List<ChangesetId> drafts, PitonException refusal) {
-    try {
-      for (ChangesetId draft : drafts.reversed()) {
-        RequestContext.getCurrent().restartDeadline();
-        repository.getDrafts().updateDrafts(caller, new DraftUpdate.Abandon(draft));
+  /** A push of a draft's own commit proposes nothing, so that draft must be the proposal. */
+  private void checkBaseDraft(ChangesetId draft) {
+    String draftBranch = repository.readChangeset(draft).findBranch();
+    if (!Objects.equals(branch, draftBranch)) {
+      throw PitonException.invalidRequest(
+          "commit %s is draft=%s, which is for %s; cherry-pick it onto %s"
+              .formatted(stack.tip(), draft, RefName.describeTarget(draftBranch), describeTarget()));
+    }
+    checkNotAbandoned(draft);
+    PushedDrafts.checkCurrent(repository, draft);
+  }
+
+  /** Nothing above an abandoned draft can land. */
+  private void checkNotAbandoned(ChangesetId base) {
+    List<ChangesetId> drafts =
+        DraftStack.readStack(repository, base).drafts().stream().map(each -> each.id()).toList();
+    for (DraftStatus status : drafts.isEmpty() ? List.<DraftStatus>of() : repository.getDrafts().readStatuses(drafts)) {
+      if (status.state() == DraftState.ABANDONED) {
+        throw PitonException.invalidRequest(
+            "the push builds on draft=%s, which was abandoned; to propose it again, change its commit's message"
+                .formatted(status.draft()));
       }
-    } catch (PitonException e) {
-      refusal.addSuppressed(e);
     }
   }
 
@@ -188,7 +205,7 @@ public final class Push {
   }
 
   private String describeTarget() {
-    return branch == null ? "main" : RefName.ofBranch(branch).describe();
+    return RefName.describeTarget(branch);
   }
 
   private PitonException createConflictError(LandResult.Conflict conflict) {

@@ -70,9 +70,13 @@ final class PushedDrafts {
           repository.createDraft(
               caller.withDraftKey(getCommitKey(lowest)), toChange(lowest, base)));
     }
+    return listDrafts(commits);
+  }
+
+  private List<ChangesetId> listDrafts(List<ConvertedCommit> listedCommits) {
     while (true) {
       StagedStack stack = new StagedStack();
-      commits.forEach(stack::addCommit);
+      listedCommits.forEach(stack::addCommit);
       if (stack.tryPublish()) {
         return stack.drafts;
       }
@@ -81,32 +85,27 @@ final class PushedDrafts {
   }
 
   /**
-   * Lists drafts that exist only for the land of this stack. A refused land abandons them, so each
-   * key skips the abandoned drafts of earlier attempts.
+   * Returns the top of a stack that can land. Only the commits up to the last one that was pushed
+   * for review are listed, so a refused land proposes no other.
    */
-  List<ChangesetId> listLandDrafts() {
-    while (true) {
-      StagedStack stack = new StagedStack();
-      for (int attempt = 0; stack.drafts.size() < commits.size(); ) {
-        String key =
-            createKey("land " + commits.getLast().id() + " " + stack.getTop() + " " + attempt);
-        try {
-          ChangesetId draft =
-              stageDraft(key, toChange(commits.get(stack.drafts.size()), stack.getTop()));
-          stack.drafts.add(draft);
-          attempt = 0;
-        } catch (AbandonedDraftException _) {
-          attempt++;
-        }
-      }
-      // Staging returns the listed draft of a key, and a publication skips that.
-      DraftUpdate.Publish publish =
-          new DraftUpdate.Publish(
-              stack.drafts.stream().map(DraftUpdate.Replacement::ofNewChange).toList());
-      if (repository.getDrafts().tryPublishDrafts(caller, publish)) {
-        return stack.drafts;
+  ChangesetId stageLand() {
+    int listedCount = commits.size();
+    while (listedCount > 0 && !hasEarlierDraft(commits.get(listedCount - 1))) {
+      listedCount--;
+    }
+    ChangesetId top = listedCount == 0 ? base : listDrafts(commits.subList(0, listedCount)).getLast();
+    for (ConvertedCommit commit : commits.subList(listedCount, commits.size())) {
+      top = stageDraft(StoredDraftKeys.LAND_ONLY_PREFIX + commit.id(), toChange(commit, top));
+      if (!StoredDraftKeys.isLandOnly(repository.readChangeset(top))) {
+        throw PitonException.unavailable(
+            "a land of several commits needs a leader of release 0.8.0 or later; until then, push one commit at a time, or push to refs/for/ first");
       }
     }
+    return top;
+  }
+
+  private boolean hasEarlierDraft(ConvertedCommit commit) {
+    return earlierDrafts.containsKey(getCommitKey(commit)) || earlierDrafts.containsKey(getFirstKey(commit));
   }
 
   /** The drafts of one attempt, and the update that lists the new ones. */
@@ -124,17 +123,17 @@ final class PushedDrafts {
       ChangesetId first = earlierDrafts.get(getFirstKey(commit));
       Change change = toChange(commit, getTop());
       if (earlier != null) {
-        drafts.add(checkCurrent(earlier));
+        drafts.add(checkCurrent(repository, earlier));
       } else if (first == null) {
         drafts.add(stageDraft(getFirstKey(commit), change));
         replacements.add(DraftUpdate.Replacement.ofNewChange(drafts.getLast()));
       } else {
-        ChangeRecord record = readRecord(first);
+        ChangeRecord record = readRecord(repository, first);
         Lineage lineage =
             Lineage.ofRewrite(repository, Lineage.Kind.AMENDMENT, record.getLatest().draft());
         ChangesetId staged = stageDraft(getCommitKey(commit), change.withLineage(lineage));
         if (hasSameContent(first, staged)) {
-          drafts.add(checkCurrent(first));
+          drafts.add(checkCurrent(repository, first));
         } else {
           drafts.add(staged);
           replacements.add(new DraftUpdate.Replacement(getOpenDraft(commit, record), staged));
@@ -174,11 +173,11 @@ final class PushedDrafts {
     }
   }
 
-  private static ChangesetId getOpenDraft(ConvertedCommit commit, ChangeRecord record) {
+  private ChangesetId getOpenDraft(ConvertedCommit commit, ChangeRecord record) {
     ChangesetId open = record.findOpenDraft();
-    if (open == null) {
+    if (open == null || !Objects.equals(branch, repository.readChangeset(open).findBranch())) {
       throw PitonException.invalidRequest(
-          ("commit %s has the Change-Id of change=%s, which has landed or was withdrawn; run git"
+          ("commit %s has the Change-Id of change=%s, which has landed, moved or was withdrawn; run git"
                   + " pull --rebase, or give the commit another Change-Id")
               .formatted(commit.id(), record.id()));
     }
@@ -186,11 +185,12 @@ final class PushedDrafts {
   }
 
   /** A repeated push undoes no decision that was made since. A rebase is no such decision. */
-  private ChangesetId checkCurrent(ChangesetId draft) {
-    ChangeRecord record = readRecord(draft);
+  static ChangesetId checkCurrent(Repository repository, ChangesetId draft) {
+    ChangeRecord record = readRecord(repository, draft);
     ChangeRecord.Member member = record.getMember(draft);
     boolean isAbandoned = member.state() == DraftState.ABANDONED;
-    if (isAbandoned || member.version() != record.getLatest().version()) {
+    if (isAbandoned || member.version() != record.getLatest().version()
+ || !Objects.equals(repository.readChangeset(draft).findBranch(), repository.readChangeset(record.getLatest().draft()).findBranch())) {
       throw PitonException.invalidRequest(
           "draft=%s of a pushed commit was %s; to propose it again, change the commit's message"
               .formatted(
@@ -208,8 +208,12 @@ final class PushedDrafts {
         && draft.description().message().equals(other.description().message());
   }
 
-  private ChangeRecord readRecord(ChangesetId draft) {
-    return requireNonNull(ChangeRecord.readRecords(repository, List.of(draft)).get(draft));
+  private static ChangeRecord readRecord(Repository repository, ChangesetId draft) {
+    ChangeRecord record = ChangeRecord.readRecords(repository, List.of(draft)).get(draft);
+    if (record == null) {
+      throw PitonException.notFound("draft=" + draft + " does not exist");
+    }
+    return record;
   }
 
   private boolean loadDraft(String key) {

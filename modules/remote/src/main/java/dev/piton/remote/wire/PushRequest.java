@@ -1,5 +1,7 @@
 package dev.piton.remote.wire;
 
+import java.util.ArrayList;
+
 import dev.piton.api.RequestContext;
 import dev.piton.model.Limits;
 import dev.piton.model.PitonException;
@@ -13,8 +15,9 @@ import java.util.Map;
  * The commands that precede a pushed pack. Their old ids are ignored, since no ref is advertised.
  *
  * @param updates the new id of each ref, in the request's order; zero for a deletion
+ * @param shallowCommits those whose parents the client lacks
  */
-public record PushRequest(Map<String, GitId> updates, List<String> capabilities) {
+public record PushRequest(Map<String, GitId> updates, List<String> capabilities, List<GitId> shallowCommits) {
   private static final int MAX_REF_COUNT = 1000;
   private static final int MAX_REF_LENGTH = 1024;
   private static final int MAX_LINE_COUNT = 100_000;
@@ -23,10 +26,13 @@ public record PushRequest(Map<String, GitId> updates, List<String> capabilities)
   public static PushRequest parse(PacketReader reader) throws IOException {
     Map<String, GitId> updates = new LinkedHashMap<>();
     List<String> capabilities = List.of();
-    int lineCount = 0;
+    List<GitId> shallowCommits = new ArrayList<>();
+int lineCount = 0;
     for (String line = reader.readLine(); line != null; line = reader.readLine()) {
       Limits.checkLimit("push line count", ++lineCount, MAX_LINE_COUNT);
       if (line.startsWith("shallow ")) {
+ RequestContext.getCurrent().addParsedBytes(2L * line.length());
+ shallowCommits.add(GitId.parse(line.substring("shallow ".length()).strip()));
         continue;
       }
       String[] parts = line.split("\0", 2);
@@ -47,6 +53,6 @@ public record PushRequest(Map<String, GitId> updates, List<String> capabilities)
       Limits.checkLimit("pushed ref count", updates.size(), MAX_REF_COUNT);
     }
     reader.checkFlushed();
-    return new PushRequest(updates, capabilities);
+    return new PushRequest(updates, capabilities, shallowCommits);
   }
 }

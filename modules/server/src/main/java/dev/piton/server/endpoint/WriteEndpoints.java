@@ -1,5 +1,8 @@
 package dev.piton.server.endpoint;
 
+import dev.piton.api.query.ConflictException;
+import java.util.function.Supplier;
+
 import static dev.piton.server.admission.RequestClass.BULK;
 import static dev.piton.server.admission.RequestClass.LAND;
 import static dev.piton.server.admission.RequestClass.QUERY;
@@ -98,9 +101,7 @@ public final class WriteEndpoints {
     Caller caller = exchange.getWriter();
     ChangeParser.Rebase request =
         ChangeParser.parseRebase(exchange.openParsedBody(), repository, caller);
-    sendDraft(
-        exchange,
-        rewrites.rebaseDraft(
+    sendRewrite(exchange, request.onto(), () -> rewrites.rebaseDraft(
             caller, request.draft(), request.onto(), request.resolutions(), request.rights()));
   }
 
@@ -108,9 +109,7 @@ public final class WriteEndpoints {
     Caller caller = exchange.getWriter();
     Map<String, String> fields =
         JsonReader.readTextFields(exchange.openParsedBody(), "changeset", "onto", "author");
-    sendDraft(
-        exchange,
-        rewrites.revertChangeset(
+    sendRewrite(exchange, getOnto(fields), () -> rewrites.revertChangeset(
             caller, getId(fields, "changeset"), getOnto(fields), fields.get("author")));
   }
 
@@ -119,8 +118,19 @@ public final class WriteEndpoints {
     ChangeParser.Rebase request =
         ChangeParser.parseCherryPick(exchange.openParsedBody(), repository, caller);
     List<FileEdit> edits = request.resolutions().stream().map(Resolution::edit).toList();
-    sendDraft(
-        exchange, rewrites.cherryPickChangeset(caller, request.draft(), request.onto(), edits));
+    sendRewrite(exchange, request.onto(), () -> rewrites.cherryPickChangeset(caller, request.draft(), request.onto(), edits));
+  }
+
+  /**
+   * A conflict's {@code onto} keeps the request's branch. The SDK adds that itself, and in release
+   * 0.7.0 parses only an id. Each of its rewrites has a timeout and a key, but no user agent.
+   */
+  private void sendRewrite(Exchange exchange, Revision onto, Supplier<ChangesetId> rewrite) throws IOException {
+    boolean isSdk =
+        exchange.findHeader("User-Agent") == null
+            && exchange.findHeader(Headers.TIMEOUT) != null
+            && exchange.findHeader(Headers.DRAFT_KEY) != null;
+    sendDraft(exchange, isSdk ? rewrite.get() : ConflictException.runRewrite(onto, rewrite));
   }
 
   static String describeLand(LandResult.Landed landed) {

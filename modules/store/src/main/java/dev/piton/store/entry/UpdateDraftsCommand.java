@@ -11,16 +11,20 @@ import dev.piton.store.storage.WriteRetention;
  * Abandons or publishes drafts. Its writer reads the result from the index.
  *
  * @param usesChangeRules false only in an entry of an earlier release
+ * @param separatesTargets as in {@link ChangeRules}; needs cluster version 8
  */
-public record UpdateDraftsCommand(DraftUpdate update, boolean usesChangeRules)
+public record UpdateDraftsCommand(DraftUpdate update, boolean usesChangeRules, boolean separatesTargets)
     implements StoreCommand {
+  public UpdateDraftsCommand(DraftUpdate update, boolean usesChangeRules) {
+    this(update, usesChangeRules, false);
+  }
   static UpdateDraftsCommand readFrom(int type, Decoder decoder) {
-    return new UpdateDraftsCommand(DraftUpdate.readFrom(decoder), type == 0x0c);
+    return new UpdateDraftsCommand(DraftUpdate.readFrom(decoder), type != 0x07, type == 0x59);
   }
 
   @Override
   public int getType() {
-    return usesChangeRules ? 0x0c : 0x07;
+    return separatesTargets ? 0x59 : usesChangeRules ? 0x0c : 0x07;
   }
 
   @Override
@@ -33,7 +37,7 @@ public record UpdateDraftsCommand(DraftUpdate update, boolean usesChangeRules)
     Storage storage = context.getStorage();
     if (usesChangeRules) {
       storage.getMain().recordChangeRules(context.getBuffer());
-      context.updateDrafts(writer -> new ChangeRules(storage).applyUpdate(writer, update));
+      context.updateDrafts(writer -> new ChangeRules(storage, separatesTargets).applyUpdate(writer, update));
     } else {
       storage.getMain().recordDraftUpdate(context.getBuffer());
       context.updateDrafts(writer -> writer.applyUpdate(update, storage.getObjects()));

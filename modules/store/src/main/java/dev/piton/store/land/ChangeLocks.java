@@ -1,5 +1,8 @@
 package dev.piton.store.land;
 
+import java.util.Map;
+import java.util.HashMap;
+
 import dev.piton.api.Deadline;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.PitonException;
@@ -15,14 +18,44 @@ import org.jspecify.annotations.Nullable;
  * entry. Thread-safe.
  */
 public final class ChangeLocks {
+  /**
+   * @param landed for a land, what it lands of each change. Two lands of a change overlap only if
+   *     these are equal
+   */
   private record Lock(
-      Set<ChangesetId> checked, Set<ChangesetId> updated, CompletableFuture<Boolean> release) {}
+      Set<ChangesetId> checked,
+      Set<ChangesetId> updated,
+      Map<ChangesetId, ?> landed,
+      CompletableFuture<Boolean> release) {
+    boolean excludes(Lock other) {
+      return !Collections.disjoint(other.updated, checked)
+          || !Collections.disjoint(updated, other.checked)
+          || landed.entrySet().stream()
+              .anyMatch(each -> other.landed.containsKey(each.getKey()) && !each.getValue().equals(other.landed.get(each.getKey())));
+    }
+  }
 
   private final List<Lock> locks = new ArrayList<>();
 
   /** Returns the action that releases the lock. Throws UNAVAILABLE at {@code deadline}. */
   Runnable acquireLock(Set<ChangesetId> checked, Set<ChangesetId> updated, Deadline deadline) {
-    Lock lock = new Lock(checked, updated, new CompletableFuture<>());
+    return acquireLock(new Lock(checked, updated, Map.of(), new CompletableFuture<>()), deadline);
+  }
+
+  /**
+   * As {@link #acquireLock}, for a land of {@code drafts}, which are by change. The conflict rule
+   * orders two lands of one draft. It misses other drafts of the change, and what a squash omits.
+   */
+  Runnable acquireLandLock(
+      Set<ChangesetId> checked, Map<ChangesetId, ChangesetId> drafts, boolean isSquash, Deadline deadline) {
+    Map<ChangesetId, Object> landed = new HashMap<>(drafts);
+    if (isSquash) {
+      landed.replaceAll((_, _) -> new Object());
+    }
+    return acquireLock(new Lock(checked, drafts.keySet(), landed, new CompletableFuture<>()), deadline);
+  }
+
+  private Runnable acquireLock(Lock lock, Deadline deadline) {
     for (Lock other = addOrFindConflict(lock); other != null; other = addOrFindConflict(lock)) {
       if (!deadline.awaitCompletion(other.release())) {
         throw PitonException.unavailable("an earlier update of the change is not confirmed");
@@ -34,8 +67,7 @@ public final class ChangeLocks {
   private synchronized @Nullable Lock addOrFindConflict(Lock lock) {
     locks.removeIf(other -> other.release().isDone());
     for (Lock other : locks) {
-      if (!Collections.disjoint(other.updated(), lock.checked())
-          || !Collections.disjoint(lock.updated(), other.checked())) {
+      if (lock.excludes(other)) {
         return other;
       }
     }

@@ -43,7 +43,7 @@ import java.util.stream.Stream;
 public final class DraftUpdater {
   private final ObjectTable objects;
   private final DraftIndex index;
-  private final ChangeRules rules;
+  private final Storage storage;
   private final LogClient logClient;
   private final Admission admission;
   private final ChangeTable changes;
@@ -57,7 +57,7 @@ public final class DraftUpdater {
     this.changes = new ChangeTable(storage);
     this.objects = storage.getObjects();
     this.index = storage.getDrafts();
-    this.rules = new ChangeRules(storage);
+    this.storage = storage;
     this.logClient = logClient;
     this.admission = admission;
   }
@@ -83,14 +83,18 @@ public final class DraftUpdater {
       checkUpdate(update);
       Set<ChangesetId> change = index.readChanges(List.of(update.draft()));
       LogClient.awaitApplied(
-          proposeUnderLock(Set.of(), change, () -> new UpdateDraftsCommand(update, true)),
+          proposeUnderLock(Set.of(), change, () -> new UpdateDraftsCommand(update, true, separatesTargets())),
           LogClient.COMMIT_TIMEOUT);
       checkUpdate(update);
     }
   }
 
+  private boolean separatesTargets() {
+    return logClient.getClusterVersion() >= ClusterVersion.V8;
+  }
+
   private void checkUpdate(DraftUpdate update) {
-    PitonException rejection = rules.findRejection(update);
+    PitonException rejection = new ChangeRules(storage, separatesTargets()).findRejection(update);
     if (rejection != null) {
       throw rejection;
     }
@@ -113,6 +117,10 @@ public final class DraftUpdater {
     for (DraftUpdate.Replacement replacement : update.replacements()) {
       Changeset draft = readDraft(replacement.draft());
       caller.checkCanActFor(draft.description().subject());
+      if (StoredDraftKeys.isLandOnly(draft)) {
+        throw PitonException.invalidRequest(
+            "draft=" + replacement.draft() + " was staged only for a land");
+      }
       ChangesetId parent = requireNonNull(draft.parent());
       if (!published.contains(parent) && objects.readChangeset(parent).isDraft()) {
         index.readRow(parent);
@@ -172,20 +180,23 @@ public final class DraftUpdater {
                     publish.listSources().stream(),
                     publish.expectations().stream().map(DraftUpdate.Expectation::source))
                 .toList());
-    // A land of an amended draft must fail, so the two exclude each other.
-    boolean amends =
+    // A land of an amended or moved draft must fail, so the two exclude each other.
+    TargetRules targets = new TargetRules(storage);
+    boolean invalidates =
+        targets.changesTarget(publish) ||
         publish.replacements().stream()
             .map(replacement -> readDraft(replacement.draft()))
             .anyMatch(draft -> Lineage.findPredecessor(draft, Lineage.Kind.AMENDMENT) != null);
     CompletableFuture<Outcome> outcome =
         proposeUnderLock(
-            isCompareAndSwap && !amends ? Set.of() : updated,
+            isCompareAndSwap && !invalidates ? Set.of() : updated,
             updated,
             () -> {
               logClient.awaitReadIndex();
               List<DraftUpdate.Expectation> expectations = checkPublication(caller, publish);
+              targets.checkPublication(caller, publish);
               return isCompareAndSwap
-                  ? new PublishDraftsCommand(publish.withExpectations(expectations))
+                  ? new PublishDraftsCommand(publish.withExpectations(expectations), separatesTargets())
                   : new UpdateDraftsCommand(publish.withExpectations(List.of()), true);
             });
     boolean isRejected =

@@ -151,12 +151,13 @@ public final class DraftWriter {
                     null,
                     null,
                     requiredPaths,
-                    addBranch(
-                        Lineage.addEditors(
-                            createExtensions(caller, change.lineage(), isListed), writers),
-                        branch)),
-                fileList),
+addBranch(Lineage.addEditors(createExtensions(caller, change.lineage(), isListed), writers), branch, change, stack.getTop())),
+fileList),
             caller.draftKey());
+    if (isListed && StoredDraftKeys.isLandOnly(changeset)) {
+      throw PitonException.invalidRequest(
+          "a draft key with prefix=" + StoredDraftKeys.LAND_ONLY_PREFIX + " is reserved");
+    }
     if (storage.getDrafts().findKeyHolder(changeset) != null) {
       // A deposed leader may not know that the draft was abandoned.
       logClient.awaitReadIndex();
@@ -190,9 +191,14 @@ public final class DraftWriter {
   }
 
   private static Map<String, String> addBranch(
-      Map<String, String> extensions, @Nullable String branch) {
+      Map<String, String> extensions, @Nullable String branch, Change change, Changeset parent) {
     Map<String, String> result = new HashMap<>(extensions);
     result.compute(BranchLink.BRANCH_KEY, (_, _) -> branch);
+    if (branch != null
+        && (change.lineage() == null || change.lineage().branch() == null)
+        && (!parent.isDraft() || BranchLink.isInherited(parent))) {
+      result.put(BranchLink.INHERITED_KEY, "true");
+    }
     return result;
   }
 

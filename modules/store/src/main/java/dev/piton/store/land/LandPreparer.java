@@ -1,5 +1,7 @@
 package dev.piton.store.land;
 
+import dev.piton.api.StoredDraftKeys;
+
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
 import dev.piton.api.DraftState;
@@ -25,6 +27,7 @@ import dev.piton.model.Text;
 import dev.piton.model.TreeId;
 import dev.piton.model.TreeValue;
 import dev.piton.query.read.DraftStack;
+import dev.piton.query.read.LogEntries.Header;
 import dev.piton.store.replication.LogClient;
 import dev.piton.store.storage.ChangeTable;
 import dev.piton.store.storage.DraftIndex;
@@ -56,7 +59,7 @@ final class LandPreparer {
   private final ObjectTable objects;
 
   private final DraftIndex drafts;
-  private final ChangeTable changes;
+  
   private final LogClient logClient;
   private final Uploader uploader;
   private final ChangeResolver resolver;
@@ -66,7 +69,7 @@ final class LandPreparer {
     this.logClient = logClient;
     this.objects = storage.getObjects();
     this.drafts = storage.getDrafts();
-    this.changes = new ChangeTable(storage);
+    
 
     this.uploader = uploader;
     this.resolver = new ChangeResolver(storage);
@@ -134,7 +137,14 @@ final class LandPreparer {
               caller.checkCanLand(file.path());
               rules.checkFile(file, List.of());
             });
-    stack.drafts().forEach(header -> drafts.checkNotAbandoned(header.id()));
+    for (Header header : stack.drafts()) {
+      // Any other subject, and a squash, find a land-only draft unlisted.
+      if (!StoredDraftKeys.isLandOnly(header.changeset())
+          || !caller.subject().equals(header.changeset().description().subject())
+          || request.squashMessage() != null) {
+        drafts.checkNotAbandoned(header.id());
+      }
+    }
     rules.checkRequiredPaths(
         stackPaths.requiredPaths(), stack.getTop().root(), stackPaths.filePaths(), tip);
     List<RepositoryPath> paths = stackPaths.listAllPaths();
@@ -145,18 +155,12 @@ final class LandPreparer {
             .anyMatch(id -> drafts.readRow(id).state() != DraftState.OPEN)) {
       return new Settled(new LandResult.Conflict(conflicts));
     }
-    stack.drafts().forEach(header -> checkLandable(header.id(), stack.getBasePosition(), target));
+    new StackRules(target, stack).checkLandable(request.squashMessage() != null);
     Uploader.Staging staging = uploader.startStaging();
     if (request.squashMessage() != null) {
       ImportedCommit commit = squashStack(caller, stack, request.squashMessage(), staging);
       return acceptLand(paths, stackPaths.size(), tip, List.of(commit), staging);
     }
-    stack.drafts().stream()
-        .filter(header -> Lineage.findPredecessor(header.changeset()) != null)
-        .forEach(header ->
-            changes
-                .readRecord(header.id())
-                .checkNeverSquashed(header.id(), objects::readChangeset));
     Set<RepositoryPath> lowerPaths = new HashSet<>();
     List<ImportedCommit> commits = new ArrayList<>();
     OffsetDateTime time = logClient.readTime();
@@ -165,6 +169,8 @@ final class LandPreparer {
         .forEach(header -> {
           Changeset draft = header.changeset();
           Description source = draft.description();
+ // A land-only draft lands as a change of the caller does.
+ boolean isListed = !StoredDraftKeys.isLandOnly(draft);
           commits.add(
               new ImportedCommit(
                   new Description(
@@ -173,34 +179,19 @@ final class LandPreparer {
                       time,
                       source.message(),
                       null,
-                      header.id(),
+                      isListed ? header.id() : null,
                       Text.empty(),
-                      Lineage.addEditors(
+isListed ? Lineage.addEditors(
                           Lineage.createLandExtensions(
                               drafts.readProposer(header.id(), objects), List.of(draft), false),
-                          DraftAttribution.listWriters(drafts, objects, List.of(header.id())))),
-                  rewriteCopySources(draft.files(), stack.base().id(), lowerPaths, staging)));
+                          DraftAttribution.listWriters(drafts, objects, List.of(header.id()))) : Map.of()),
+rewriteCopySources(draft.files(), stack.base().id(), lowerPaths, staging)));
           draft
               .files()
               .iterateFiles(objects::readObject)
               .forEachRemaining(file -> lowerPaths.add(file.path()));
         });
     return acceptLand(paths, stackPaths.size(), tip, commits, staging);
-  }
-
-  private void checkLandable(ChangesetId draft, long basePosition, LandTarget target) {
-    DraftIndex.Row row = drafts.readRow(draft);
-    if (row.state() != DraftState.OPEN) {
-      changes.readRecord(draft).checkLandable(draft, basePosition, objects::readChangeset);
-    }
-    // A second land in one history is a conflict instead.
-    ChangesetId landedAs = row.landedAs();
-    if (landedAs != null
-        && (target.branch() != null || objects.readChangeset(landedAs).isOnBranch())) {
-      throw PitonException.invalidRequest(
-          "draft=%s has already landed as changeset=%s; piton cherry-pick copies that"
-              .formatted(draft, landedAs));
-    }
   }
 
   /** Returns the stack's net change, as a land of its top draft. */

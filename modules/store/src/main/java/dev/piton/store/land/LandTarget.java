@@ -1,5 +1,7 @@
 package dev.piton.store.land;
 
+import dev.piton.model.BranchLink;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Ref;
@@ -26,6 +28,14 @@ import org.jspecify.annotations.Nullable;
  * @param branch null for a land on main
  */
 record LandTarget(Storage storage, Tip main, @Nullable Ref branch) {
+  /** Returns whether the landed {@code id} is in this history. */
+  boolean contains(ChangesetId id) {
+    ObjectTable objects = storage.getObjects();
+    return branch == null
+        ? objects.readChangeset(id).isOnMain()
+        : BranchLink.isAncestor(id, branch.changeset(), objects::readChangeset);
+  }
+
   /** Throws INVALID_REQUEST unless the landed {@code base} is in this history. */
   void checkBase(ChangesetId id, Changeset base) {
     if (branch != null) {
@@ -45,7 +55,8 @@ record LandTarget(Storage storage, Tip main, @Nullable Ref branch) {
       if (name != null
           && (branch == null
               || !(name.equals(branch.name().name())
-                  || name.equals(stack.base().changeset().findBranch())))) {
+                  || (BranchLink.isInherited(draft.changeset())
+ && name.equals(stack.base().changeset().findBranch()))))) {
         throw createBranchError("draft=" + draft.id() + " is for ", name);
       }
     }

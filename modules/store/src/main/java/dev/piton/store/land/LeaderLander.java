@@ -128,23 +128,22 @@ final class LeaderLander implements AutoCloseable {
 
   /**
    * Applies every earlier update and land of the changes of {@code requireOpen}, and excludes later
-   * ones until {@code attempt} ends. The same holds for amendments of the land's own changes.
+   * ones until {@code attempt} ends. The same holds for amendments, moves and other lands of the land's own changes.
    * Another leader ignores the lock, so the land is tied to this term.
    */
   private void lockChanges(LandRequest.OfDraft land, Attempt attempt) {
-    Set<ChangesetId> landedChanges =
+    Map<ChangesetId, ChangesetId> landedDrafts =
         logClient
             .readConfirmingAbsence(() -> DraftStack.readStack(objects::readChangeset, land.draft()))
             .drafts()
             .stream()
             .map(draft -> drafts.findRow(draft.id()))
             .filter(Objects::nonNull)
-            .map(DraftIndex.Row::change)
-            .collect(Collectors.toSet());
+            .collect(Collectors.toMap(DraftIndex.Row::change, DraftIndex.Row::id, (_, upper) -> upper));
     Runnable release =
-        changeLocks.acquireLock(
+        changeLocks.acquireLandLock(
             logClient.readConfirmingAbsence(() -> drafts.readChanges(land.requireOpen())),
-            landedChanges,
+            landedDrafts, land.squashMessage() != null,
             Deadline.after(LogClient.LEADER_TIMEOUT));
     var _ = attempt.completion.thenRun(release);
     attempt.checkedTerm = logClient.getLeaderTerm();

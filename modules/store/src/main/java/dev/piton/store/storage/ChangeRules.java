@@ -1,5 +1,8 @@
 package dev.piton.store.storage;
 
+import java.util.Objects;
+import dev.piton.model.BranchLink;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.DraftState;
@@ -27,8 +30,20 @@ import org.jspecify.annotations.Nullable;
 public final class ChangeRules {
   private final DraftIndex index;
   private final ObjectTable objects;
+  private final RefTable refs;
+  private final boolean separatesTargets;
 
   public ChangeRules(Storage storage) {
+    this(storage, true);
+  }
+
+  /**
+   * @param separatesTargets whether a land counts only for drafts whose target has it. False for
+   *     the entry types before cluster version 8, which compare positions of any two histories
+   */
+  public ChangeRules(Storage storage, boolean separatesTargets) {
+    this.separatesTargets = separatesTargets;
+    refs = storage.getRefs();
     index = storage.getDrafts();
     objects = storage.getObjects();
   }
@@ -50,8 +65,9 @@ public final class ChangeRules {
     }
     for (Row row : listCoveredRows(draft)) {
       if (row.state() == DraftState.LANDED
-          && (row.number() >= draft.number()
-              || hasLandedAfter(row, readBasePosition(draft.id())))) {
+          && (row.equals(draft)
+              || hasLandedAfter(
+                  row, draft.id(), row.number() > draft.number() ? 0 : readBasePosition(draft.id())))) {
         return PitonException.invalidRequest(
             "draft=" + draft.id() + " has landed as changeset=" + row.landedAs());
       }
@@ -111,7 +127,7 @@ public final class ChangeRules {
             // A draft that landed through its rebase remains a valid parent of other drafts.
             .filter(row ->
                 landedRows.stream()
-                    .noneMatch(landed -> hasLandedAfter(landed, readBasePosition(row.id()))))
+                    .noneMatch(landed -> hasLandedAfter(landed, row.id(), readBasePosition(row.id()))))
             .limit(DraftIndexWriter.EVENT_IDS_PER_ENTRY - 1);
     return Stream.concat(otherRows, Stream.of(draft))
         .sorted(Comparator.comparingLong(Row::number))
@@ -146,7 +162,7 @@ public final class ChangeRules {
         writer.setState(previous, DraftState.SUPERSEDED, null);
       }
       if (index.listChangeRows(change).stream()
-          .anyMatch(row -> hasLandedAfter(row, basePosition))) {
+          .anyMatch(row -> hasLandedAfter(row, draft, basePosition))) {
         writer.setState(draft, DraftState.SUPERSEDED, null);
       }
     }
@@ -157,7 +173,14 @@ public final class ChangeRules {
     writer.supersedeOpenDrafts(
         index.readRow(dropped.source()).change(),
         draft ->
-            draft.equals(dropped.source()) || readBasePosition(draft) < dropped.baseSequence());
+            draft.equals(dropped.source())
+ || (hasSameTarget(draft, dropped.source()) && readBasePosition(draft) < dropped.baseSequence()));
+  }
+
+  private boolean hasSameTarget(ChangesetId draft, ChangesetId other) {
+    return !separatesTargets
+        || Objects.equals(
+            objects.readChangeset(draft).findBranch(), objects.readChangeset(other).findBranch());
   }
 
   /**
@@ -173,11 +196,28 @@ public final class ChangeRules {
         .anyMatch(row ->
             row.number() > draft.number()
                 || (row.state() == DraftState.LANDED
-                    && hasLandedAfter(row, readBasePosition(draft.id()))));
+                    && hasLandedAfter(row, draft.id(), readBasePosition(draft.id()))));
   }
 
-  boolean hasLandedAfter(Row row, long position) {
-    return row.landedAs() != null && objects.readChangeset(row.landedAs()).getPosition() > position;
+  /** Returns whether the target of {@code draft} has the land of {@code row} above {@code position}. */
+  boolean hasLandedAfter(Row row, ChangesetId draft, long position) {
+    ChangesetId landedAs = row.landedAs();
+    return landedAs != null
+        && objects.readChangeset(landedAs).getPosition() > position
+        && (!separatesTargets || isInTarget(landedAs, draft));
+  }
+
+  /** A draft on an imported changeset off main may name no branch, and then fits any that has it. */
+  private boolean isInTarget(ChangesetId landed, ChangesetId draft) {
+    String branch = objects.readChangeset(draft).findBranch();
+    if (branch != null) {
+      return BranchLink.isAncestor(
+          landed, refs.readBranch(branch).changeset(), objects::readChangeset);
+    }
+    ChangesetId base = readBase(draft);
+    return objects.readChangeset(base).isOnMain()
+        ? objects.readChangeset(landed).isOnMain()
+        : BranchLink.isAncestor(base, landed, objects::readChangeset);
   }
 
   private String readSubject(ChangesetId draft) {
@@ -185,11 +225,18 @@ public final class ChangeRules {
   }
 
   private long readBasePosition(ChangesetId draft) {
-    Changeset changeset = objects.readChangeset(draft);
-    while (changeset.isDraft()) {
-      changeset = objects.readChangeset(requireNonNull(changeset.parent()));
+    return objects.readChangeset(readBase(draft)).getPosition();
+  }
+
+  /** Returns the nearest landed ancestor of {@code draft}. */
+  public ChangesetId readBase(ChangesetId draft) {
+    ChangesetId id = draft;
+    for (Changeset changeset = objects.readChangeset(id);
+        changeset.isDraft();
+        changeset = objects.readChangeset(id)) {
+      id = requireNonNull(changeset.parent());
     }
-    return changeset.getPosition();
+    return id;
   }
 
   /** Returns the drafts that land as the changeset of {@code description}, lowest first. */

@@ -105,15 +105,14 @@ public final class ChangeTable {
    * writer} has applied it. A drop from before the change's last land does not count.
    */
   public void recordDrops(
-      WriteBuffer buffer, DraftIndexWriter writer, DraftUpdate.Publish publish) {
-    ChangeRules rules = new ChangeRules(storage);
+      WriteBuffer buffer, DraftIndexWriter writer, ChangeRules rules, DraftUpdate.Publish publish) {
     for (DraftUpdate.DroppedDraft dropped : publish.droppedDrafts()) {
       ChangesetId change = index.readRow(dropped.source()).change();
       State state = readState(change);
       if (!state.isDropped()
           && state.rows.stream()
               .noneMatch(row ->
-                  writer.isOpen(row.id()) || rules.hasLandedAfter(row, dropped.baseSequence()))) {
+                  writer.isOpen(row.id()) || rules.hasLandedAfter(row, dropped.source(), dropped.baseSequence()))) {
         buffer.addRecord(
             Column.MAIN,
             Keys.encodeChange(change),

@@ -1,5 +1,7 @@
 package dev.piton.workspace.commit;
 
+import dev.piton.api.RefName;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Blobs;
@@ -168,12 +170,22 @@ public final class Amendments {
       Repository repository, ChangeRecord record, ChangesetId draft) {
     DraftStatus status = record.getStatus(draft);
     long basePosition = DraftStack.readStack(repository, status.draft()).getBasePosition();
-    if (!status.landings().isEmpty() && status.landings().getLast().position() > basePosition) {
+    String branch = repository.readChangeset(draft).findBranch();
+    DraftStatus.Landing landing = EarlierLands.findLastLanding(repository, status, branch);
+    ChangesetId landedAs = landing != null && landing.position() > basePosition ? landing.changeset() : status.findLandedAs();
+    if (landedAs != null) {
       throw new WorkspaceException(
           "draft=%s has already landed as %s; run piton rebase, then commit without --amend"
-              .formatted(status.draft(), status.landings().getLast().changeset()));
+              .formatted(status.draft(), landedAs));
     }
     ChangesetId open = status.openDraft();
+    String openBranch = open == null ? branch : repository.readChangeset(open).findBranch();
+    if (!Objects.equals(branch, openBranch)) {
+      throw new PitonException(
+          ErrorCode.CONFLICT,
+          "draft=%s was moved to %s as draft=%s; run piton update --merge --rev %3$s, then amend that"
+              .formatted(draft, RefName.describeTarget(openBranch), open));
+    }
     if (open != null && record.getMember(open).version() != record.getMember(draft).version()) {
       throw new PitonException(
           ErrorCode.CONFLICT,

@@ -54,7 +54,7 @@ final class ChangeBuilder {
             Objects.requireNonNull(request.message()),
             buildEdits(workspace, status, request.caller(), status.scan().changes()),
             request.requireUnchanged())
-        .withBranch(workspace.getState().base().branch());
+        .withBranch(request.branch() != null ? request.branch() : workspace.getState().base().branch());
   }
 
   static void checkChanges(Workspace workspace, WorkspaceStatus status, CommitRequest request) {

@@ -1,5 +1,8 @@
 package dev.piton.workspace.commit;
 
+import dev.piton.model.BranchLink;
+import dev.piton.api.DraftStatus;
+
 import static java.util.Objects.requireNonNullElse;
 
 import dev.piton.api.Blobs;
@@ -46,17 +49,38 @@ public final class EarlierLands {
   }
 
   /**
-   * Returns the changeset as which {@code draft} or a later draft of its change landed, or null.
+   * Returns the changeset as which {@code draft} itself landed, or a later draft of its change on
+   * the same target. Returns null for any other draft.
    */
   public static @Nullable ChangesetId findLanding(Repository repository, ChangesetId draft) {
     // This also throws for a draft that a restore has lost.
-    OffsetDateTime draftTime = repository.readChangeset(draft).description().time();
-    return repository.getDrafts().readStatuses(List.of(draft)).stream()
-        .filter(status -> status.openDraft() == null && !status.landings().isEmpty())
-        .map(status -> status.landings().getLast())
-        .filter(landing ->
-            !repository.readChangeset(landing.draft()).description().time().isBefore(draftTime))
-        .map(landing -> landing.changeset())
+    Changeset changeset = repository.readChangeset(draft);
+    for (DraftStatus status : repository.getDrafts().readStatuses(List.of(draft))) {
+      ChangesetId open = status.openDraft();
+      if (open != null
+          && Objects.equals(repository.readChangeset(open).findBranch(), changeset.findBranch())) {
+        return null;
+      }
+      DraftStatus.Landing landing = findLastLanding(repository, status, changeset.findBranch());
+      return landing != null
+              && !repository.readChangeset(landing.draft()).description().time().isBefore(changeset.description().time())
+          ? landing.changeset()
+          : status.findLandedAs();
+    }
+    return null;
+  }
+
+  /** Returns the change's last land in the history of {@code branch}, or of main for null. */
+  static DraftStatus.@Nullable Landing findLastLanding(
+      Repository repository, DraftStatus status, @Nullable String branch) {
+    if (status.landings().isEmpty()) {
+      return null;
+    }
+    ChangesetId tip = branch == null ? null : Revision.ofTip(branch).resolveId(repository);
+    return status.landings().reversed().stream()
+        .filter(landing -> tip == null
+                ? repository.readChangeset(landing.changeset()).isOnMain()
+                : BranchLink.isAncestor(landing.changeset(), tip, repository::readChangeset))
         .findFirst()
         .orElse(null);
   }

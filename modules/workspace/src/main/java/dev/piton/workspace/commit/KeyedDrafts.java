@@ -69,7 +69,7 @@ public final class KeyedDrafts {
 
   /**
    * Moves {@code workspace} to {@code result}, the open draft or the land of an earlier run, as
-   * that run would have. Leaves it if that would go back or drop a draft, or if an edit conflicts.
+   * that run would have. Leaves it if that would go back, drop a draft or change its branch, or if an edit conflicts.
    */
   public static void tryMoveToResult(Workspace workspace, ChangesetId result) {
     Base base = workspace.getState().base();
@@ -82,14 +82,12 @@ public final class KeyedDrafts {
             || base.changeset().equals(Lineage.findPredecessor(changeset, Lineage.Kind.AMENDMENT))
             || (base.isDraft()
                 ? result.equals(EarlierLands.findLanding(repository, base.changeset()))
-                : Objects.equals(base.branch(), changeset.findBranch())
-                    && !repository.readChangeset(parent).isDraft()
+                : !repository.readChangeset(parent).isDraft()
                     && repository.readChangeset(parent).getPosition()
                         > (base.sequence() != null
                             ? base.sequence()
                             : repository.readChangeset(base.changeset()).getPosition()));
-    if (followsBase
-        && workspace.getState().pendingLand() == null
+    if (followsBase && Objects.equals(base.branch(), changeset.findBranch()) && workspace.getState().pendingLand() == null
         && workspace.findPendingRebase() == null) {
       try {
         workspace.update(UpdateRequest.of(new Revision.Id(result), false));

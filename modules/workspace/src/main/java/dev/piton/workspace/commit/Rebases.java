@@ -1,5 +1,7 @@
 package dev.piton.workspace.commit;
 
+import java.util.Objects;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Caller;
@@ -388,17 +390,20 @@ public record Rebases(Workspace workspace, Rewrites rewrites, Caller caller, Aut
             .map(DraftStatus::change)
             .collect(Collectors.toSet());
     DraftStack source = DraftStack.readStack(repository, rebase.draft());
-    long basePosition = Math.max(stack.getBasePosition(), source.getBasePosition());
+    String branch = workspace.getState().base().branch();
+    long basePosition =
+        Objects.equals(branch, source.getTop().findBranch())
+            ? Math.max(stack.getBasePosition(), source.getBasePosition())
+            : stack.getBasePosition();
     for (DraftStatus status : readStatuses(repository, source)) {
+      DraftStatus.Landing landing = EarlierLands.findLastLanding(repository, status, branch);
       if (!keptChanges.contains(status.change())
-          && !status.landings().isEmpty()
-          && status.landings().getLast().position() > basePosition
-          && !new DraftRewriter(repository)
-              .isReverted(
-                  status.landings().getLast().draft(), workspace.getState().base().branch())) {
+          && landing != null
+          && landing.position() > basePosition
+          && !new DraftRewriter(repository).isReverted(landing.draft(), branch)) {
         throw new WorkspaceException(
             "the rebase was completed as %s without draft=%s, but its change has already landed as %s; to withdraw it, revert that changeset"
-                .formatted(result, status.draft(), status.landings().getLast().changeset()));
+                .formatted(result, status.draft(), landing.changeset()));
       }
     }
   }
