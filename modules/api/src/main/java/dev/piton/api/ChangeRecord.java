@@ -1,24 +1,21 @@
 package dev.piton.api;
 
-import dev.piton.model.BranchLink;
-import java.util.HashSet;
-import java.util.Set;
-
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.model.BranchLink;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Codec;
 import dev.piton.model.Decoder;
-import dev.piton.model.Description;
 import dev.piton.model.Encoder;
-import dev.piton.model.PitonException;
 import dev.piton.model.Text;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -135,7 +132,8 @@ public record ChangeRecord(
       id = requireNonNull(reader.apply(id).parent());
     }
     ChangesetId base = id;
-    return landings.stream().allMatch(each -> BranchLink.isAncestor(each.changeset(), base, reader));
+    return landings.stream()
+        .allMatch(each -> BranchLink.isAncestor(each.changeset(), base, reader));
   }
 
   private static @Nullable String findDropMarkerLand(Changeset draft) {
@@ -193,6 +191,18 @@ public record ChangeRecord(
       }
     }
     return false;
+  }
+
+  /** Returns the drafts of the version of {@code draft}, and their lands. */
+  public List<ChangesetId> listAliases(ChangesetId draft) {
+    int version = getMember(draft).version;
+    return members.stream()
+        .filter(member -> member.version == version)
+        .flatMap(member ->
+            Stream.concat(
+                Stream.of(member.draft),
+                Stream.ofNullable(member.landing).map(DraftStatus.Landing::changeset)))
+        .toList();
   }
 
   public DraftStatus getStatus(ChangesetId draft) {

@@ -106,7 +106,6 @@ public record RefName(Kind kind, String name) implements Comparable<RefName> {
     return new RefName(decoder.readBoolean() ? Kind.TAG : Kind.BRANCH, decoder.readString());
   }
 
-
   /** Describes the target of a draft or a land: {@code branch}, or main for null. */
   public static String describeTarget(@Nullable String branch) {
     return branch == null ? "main" : ofBranch(branch).describe();

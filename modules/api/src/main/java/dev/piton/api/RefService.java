@@ -184,7 +184,6 @@ public final class RefService {
     }
   }
 
-
   /**
    * Precedes a rewrite of {@code draft} that names no branch. An imported changeset records none,
    * so only the bases tell whether the rewrite would cross between main and a branch.

@@ -1,8 +1,5 @@
 package dev.piton.api;
 
-import java.util.Set;
-import java.util.HashSet;
-
 import static java.util.Objects.requireNonNullElse;
 
 import dev.piton.model.Changeset;
@@ -12,9 +9,11 @@ import dev.piton.model.StoredObject;
 import dev.piton.model.TreeValue;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +54,9 @@ public final class Squash {
         }
       }
       for (FileEdit edit : draftEdits) {
-        if (edit instanceof FileEdit.Write write && write.copyFrom() == null && sources.contains(write.path())) {
+        if (edit instanceof FileEdit.Write write
+            && write.copyFrom() == null
+            && sources.contains(write.path())) {
           origins.put(write.path(), Optional.empty());
         }
       }

@@ -80,7 +80,9 @@ public final class StoredDraftKeys {
         .toString();
   }
 
-  /** False also if a leader of release 0.7.0 staged {@code draft} with {@link #LAND_ONLY_PREFIX}. */
+  /**
+   * False also if a leader of release 0.7.0 staged {@code draft} with {@link #LAND_ONLY_PREFIX}.
+   */
   public static boolean isLandOnly(Changeset draft) {
     return draft.description().extensions().containsKey(LAND_ONLY_EXTENSION);
   }

@@ -1,7 +1,5 @@
 package dev.piton.client;
 
-import dev.piton.api.query.ConflictException;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -11,6 +9,7 @@ import dev.piton.api.FileEdit;
 import dev.piton.api.Revision;
 import dev.piton.api.query.AuthorRights;
 import dev.piton.api.query.BlameResult;
+import dev.piton.api.query.ConflictException;
 import dev.piton.api.query.DiffPage;
 import dev.piton.api.query.DraftPathsPage;
 import dev.piton.api.query.FileSelection;
@@ -212,8 +211,11 @@ public final class PitonClient extends HttpRepository implements Queries, Rewrit
     // A retry onto a newer tip would be another draft. With resolutions, the node requires an id.
     Revision pinned = files.isEmpty() ? onto.pinIn(this) : onto;
     Boolean asAuthor = rights == AuthorRights.DEFAULT ? null : rights == AuthorRights.RESTORE;
-    return postRewrite(caller, "/v1/rebase", onto,
-            new Bodies.Rebase(draft, pinned.toString(), files.isEmpty() ? null : files, asAuthor));
+    return postRewrite(
+        caller,
+        "/v1/rebase",
+        onto,
+        new Bodies.Rebase(draft, pinned.toString(), files.isEmpty() ? null : files, asAuthor));
   }
 
   @Override
@@ -221,7 +223,8 @@ public final class PitonClient extends HttpRepository implements Queries, Rewrit
       Caller caller, ChangesetId changeset, Revision onto, @Nullable String author) {
     // A retry onto a newer tip would be another draft.
     Revision pinned = onto.pinIn(this);
-    return postRewrite(caller, "/v1/revert", onto, new Bodies.Revert(changeset, pinned.toString(), author));
+    return postRewrite(
+        caller, "/v1/revert", onto, new Bodies.Revert(changeset, pinned.toString(), author));
   }
 
   @Override
@@ -229,13 +232,17 @@ public final class PitonClient extends HttpRepository implements Queries, Rewrit
       Caller caller, ChangesetId changeset, Revision onto, List<FileEdit> resolutions) {
     List<Bodies.File> files = uploadResolutions(caller, Resolution.ofEdits(null, resolutions));
     Revision pinned = files.isEmpty() ? onto.pinIn(this) : onto;
-    return postRewrite(caller, "/v1/cherry-pick", onto,
-            new Bodies.CherryPick(changeset, pinned.toString(), files.isEmpty() ? null : files));
+    return postRewrite(
+        caller,
+        "/v1/cherry-pick",
+        onto,
+        new Bodies.CherryPick(changeset, pinned.toString(), files.isEmpty() ? null : files));
   }
 
   private ChangesetId postRewrite(Caller caller, String target, Revision onto, Object body) {
     return ConflictException.runRewrite(
-        onto, () -> postJson(caller.ensureDraftKey(), target, body, Bodies.Created.class).changeset());
+        onto,
+        () -> postJson(caller.ensureDraftKey(), target, body, Bodies.Created.class).changeset());
   }
 
   private List<Bodies.File> uploadResolutions(Caller caller, List<Resolution> resolutions) {

@@ -1,11 +1,8 @@
 package dev.piton.merge;
 
-import dev.piton.api.Lineage;
-import java.util.Set;
-import java.util.stream.Collectors;
-
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.api.Lineage;
 import dev.piton.api.Repository;
 import dev.piton.model.Changeset;
 import dev.piton.model.FileChange;
@@ -16,14 +13,19 @@ import dev.piton.model.TreeId;
 import dev.piton.query.read.FileLists;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * The change that a merge applies: from the base to their side.
  *
  * @param contestedPaths modified files that may instead have moved, and been replaced by others
  */
-record Delta(NavigableMap<RepositoryPath, Difference> changes, RecordedRenames records, Set<RepositoryPath> contestedPaths) {
+record Delta(
+    NavigableMap<RepositoryPath, Difference> changes,
+    RecordedRenames records,
+    Set<RepositoryPath> contestedPaths) {
   static Delta of(List<Difference> differences, RecordedRenames records) {
     NavigableMap<RepositoryPath, Difference> changes = new TreeMap<>();
     differences.forEach(difference -> changes.put(difference.path(), difference));
@@ -35,19 +37,23 @@ record Delta(NavigableMap<RepositoryPath, Difference> changes, RecordedRenames r
     List<FileChange> files = readFiles(repository, changeset);
     PathValues parent = new PathValues(repository, readParentRoot(repository, changeset));
     parent.loadPaths(files.stream().map(FileChange::path).toList());
-    Delta delta = of(
-        files.stream()
-            .map(file -> new Difference(file.path(), parent.getFile(file.path()), file.value()))
-            .toList(),
-        RecordedRenames.readAllRecords(repository, changeset));
-    return Lineage.hasCollision(changeset) ? delta.withContestedPaths(delta.listModifiedSources()) : delta;
+    Delta delta =
+        of(
+            files.stream()
+                .map(file -> new Difference(file.path(), parent.getFile(file.path()), file.value()))
+                .toList(),
+            RecordedRenames.readAllRecords(repository, changeset));
+    return Lineage.hasCollision(changeset)
+        ? delta.withContestedPaths(delta.listModifiedSources())
+        : delta;
   }
 
   /** Returns the files that are both copied and modified in place, as the records have it. */
   private Set<RepositoryPath> listModifiedSources() {
     return records.copySources().values().stream()
         .filter(path -> changes.containsKey(path) && !isAdded(path) && !isDeleted(path))
-        .filter(path -> !records.renames().containsKey(path) && !records.copySources().containsKey(path))
+        .filter(path ->
+            !records.renames().containsKey(path) && !records.copySources().containsKey(path))
         .collect(Collectors.toSet());
   }
 
@@ -58,10 +64,11 @@ record Delta(NavigableMap<RepositoryPath, Difference> changes, RecordedRenames r
   /** Returns the change that undoes this one. */
   Delta invertChange() {
     return of(
-        changes.values().stream()
-            .map(change -> new Difference(change.path(), change.newValue(), change.oldValue()))
-            .toList(),
-        records.invertRenames()).withContestedPaths(contestedPaths);
+            changes.values().stream()
+                .map(change -> new Difference(change.path(), change.newValue(), change.oldValue()))
+                .toList(),
+            records.invertRenames())
+        .withContestedPaths(contestedPaths);
   }
 
   /** Throws TOO_LARGE past {@link TreeMerge#MAX_FILE_COUNT}. */

@@ -1,14 +1,13 @@
 package dev.piton.merge;
 
-import dev.piton.api.ChangeRecord;
-import dev.piton.api.DraftStatus;
-
 import static java.util.Objects.requireNonNullElse;
 
 import dev.piton.api.Blobs;
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
+import dev.piton.api.ChangeRecord;
 import dev.piton.api.Deadline;
+import dev.piton.api.DraftStatus;
 import dev.piton.api.FileEdit;
 import dev.piton.api.Lineage;
 import dev.piton.api.Repository;
@@ -202,7 +201,6 @@ public final class DraftRewriter implements Rewrites {
               .formatted(top.id(), onto.getTop().id()));
     }
   }
-
 
   /** The inverse of one draft of a squash would restore what the squash omitted. */
   private void checkNotSquashed(Ancestry source, Ancestry onto, @Nullable ChangeRecord record) {

@@ -4,12 +4,14 @@ import dev.piton.api.ChangeRecord;
 import dev.piton.api.DraftState;
 import dev.piton.api.DraftStatus;
 import dev.piton.api.FileEdit;
+import dev.piton.api.Lineage;
 import dev.piton.merge.Ancestry.Step;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.PitonException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -109,6 +111,21 @@ final class LandedDrafts {
         .collect(Collectors.toSet());
   }
 
+  /** Returns those of {@link #collectOwnPositions} that have no edit which the stack lacks. */
+  Set<Long> collectSeenPositions() {
+    Set<Long> positions = new HashSet<>();
+    counterparts.forEach((position, candidates) -> {
+      Counterpart counterpart = candidates.getFirst();
+      ChangesetId draft = stack.readStep(position).id();
+      if ((getVersion(counterpart.draft) <= getVersion(draft)
+              || hasSameEdits(draft, counterpart.draft))
+          && !Lineage.isSquash(onto.readStep(counterpart.position).changeset().description())) {
+        positions.add(counterpart.position);
+      }
+    });
+    return positions;
+  }
+
   /**
    * Returns the drafts that {@code onto} lacks, has reverted, or has only in an older version,
    * lowest first. What the stack itself undid is not reverted.
@@ -142,18 +159,9 @@ final class LandedDrafts {
         .anyMatch(each -> hasSameEdits(top.id(), each.draft));
   }
 
-  /** Returns the drafts of the version of {@code draft}, and their lands. */
   private List<ChangesetId> listAliases(ChangesetId draft) {
     ChangeRecord record = records.get(draft);
-    int version = getVersion(draft);
-    return Stream.ofNullable(record)
-        .flatMap(each -> each.members().stream())
-        .filter(member -> member.version() == version)
-        .flatMap(member ->
-            Stream.concat(
-                Stream.of(member.draft()),
-                Stream.ofNullable(member.landing()).map(DraftStatus.Landing::changeset)))
-        .toList();
+    return record == null ? List.of() : record.listAliases(draft);
   }
 
   private int getVersion(ChangesetId draft) {

@@ -11,9 +11,11 @@ import dev.piton.model.FileChange;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.Text;
+import dev.piton.model.TreeId;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -29,8 +31,10 @@ final class RequiredPaths {
   /** Throws CONFLICT if a required path of another author's change was touched. */
   static void checkUnchanged(List<PendingDraft> drafts, Ancestry stack, RewriteRules rules) {
     Ancestry onto = rules.onto();
-    // The lower drafts of the stack were part of each draft's base.
+    // The lower drafts of the stack were part of each draft's base. An amendment, a resolution or a
+    // squash of one may have further edits.
     Set<Long> ownPositions = rules.drafts().collectOwnPositions();
+    Set<Long> seenPositions = drafts.isEmpty() ? Set.of() : rules.drafts().collectSeenPositions();
     for (PendingDraft pending : drafts) {
       Step draft = pending.draft();
       Description description = draft.changeset().description();
@@ -50,9 +54,13 @@ final class RequiredPaths {
         for (Step step : steps) {
           position = step.position();
           RepositoryPath path =
-              ownPositions.contains(position)
+              seenPositions.contains(position)
                   ? null
-                  : findTouchedPath(onto.repository(), step, paths);
+                  : findTouchedPath(
+                      onto.repository(),
+                      step,
+                      paths,
+                      ownPositions.contains(position) ? draft.changeset().root() : null);
           if (path != null) {
             throw new PitonException(
                 ErrorCode.CONFLICT,
@@ -68,15 +76,19 @@ final class RequiredPaths {
     }
   }
 
+  /** A file that {@code step} leaves as it is in {@code seenRoot} is not touched. */
   private static @Nullable RepositoryPath findTouchedPath(
-      Repository repository, Step step, Set<RepositoryPath> paths) {
+      Repository repository, Step step, Set<RepositoryPath> paths, @Nullable TreeId seenRoot) {
     Iterator<FileChange> files = step.changeset().files().iterateFiles(repository::readObject);
     while (files.hasNext()) {
-      RepositoryPath path = files.next().path();
+      FileChange file = files.next();
+      RepositoryPath path = file.path();
       while (!path.isRoot() && !paths.contains(path)) {
         path = path.getParent();
       }
-      if (paths.contains(path)) {
+      if (paths.contains(path)
+          && (seenRoot == null
+              || !Objects.equals(file.value(), repository.findValue(seenRoot, file.path())))) {
         return path;
       }
     }

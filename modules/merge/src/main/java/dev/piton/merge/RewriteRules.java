@@ -1,17 +1,16 @@
 package dev.piton.merge;
 
-import java.util.Objects;
-import dev.piton.api.RefName;
-
 import dev.piton.api.ChangeRecord;
 import dev.piton.api.DraftState;
 import dev.piton.api.Lineage;
+import dev.piton.api.RefName;
 import dev.piton.api.Repository;
 import dev.piton.api.query.AuthorRights;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +20,12 @@ import org.jspecify.annotations.Nullable;
  * @param onto the revision that the request names
  * @param branch the target of the result; null for main
  */
-record RewriteRules(LandedDrafts drafts, Ancestry onto, @Nullable String branch, String subject, AuthorRights rights) {
+record RewriteRules(
+    LandedDrafts drafts,
+    Ancestry onto,
+    @Nullable String branch,
+    String subject,
+    AuthorRights rights) {
   /** Returns whether the caller has an author's rights in a change of {@code proposer}. */
   boolean isAuthor(String proposer) {
     return rights != AuthorRights.NONE && subject.equals(proposer);
@@ -50,7 +54,8 @@ record RewriteRules(LandedDrafts drafts, Ancestry onto, @Nullable String branch,
                   latest,
                   PitonException.quoteValue(record.proposer())));
     }
-    if (drafts.hasSameEdits(draft, latest) || (isTop && mayRestore(record))
+    if (drafts.hasSameEdits(draft, latest)
+        || (isTop && mayRestore(record))
         || (isReviewed && isCorrection(record, draft))) {
       return null;
     }

@@ -102,7 +102,9 @@ final class StackRebase {
           repository::readChangeset);
     } else {
       RefService.checkSameSide(
-          stack.getTop().id(), stack.getLandedTop().changeset(), this.onto.getLandedTop().changeset());
+          stack.getTop().id(),
+          stack.getLandedTop().changeset(),
+          this.onto.getLandedTop().changeset());
     }
     content = new DraftContent(repository, caller);
     landedDrafts = new LandedDrafts(stack, this.onto);
@@ -149,14 +151,15 @@ final class StackRebase {
 
   /**
    * Returns whether a rebase that leaves no draft supersedes its sources. A draft {@code onto} may
-   * never land, and nothing would then propose their edits. Nor does another target stand in for theirs.
+   * never land, and nothing would then propose their edits. Nor does another target stand in for
+   * theirs.
    */
   boolean closesEmptyStack() {
     return keepsTarget(stack.getTop()) && (!onto.getTop().changeset().isDraft() || hasResolutions);
   }
 
   private boolean keepsTarget(Step draft) {
- return Objects.equals(branch, draft.changeset().findBranch());
+    return Objects.equals(branch, draft.changeset().findBranch());
   }
 
   /** Stages the drafts up to the first conflict, and that draft with its markers. */
@@ -215,7 +218,9 @@ final class StackRebase {
   private boolean isCurrent(ChangesetId draft) {
     ChangeRecord record = landedDrafts.findRecord(draft);
     return record == null
-        || (!record.isDiscarded() && rules.hasTarget(record) && landedDrafts.hasSameEdits(draft, record.getLatest().draft()));
+        || (!record.isDiscarded()
+            && rules.hasTarget(record)
+            && landedDrafts.hasSameEdits(draft, record.getLatest().draft()));
   }
 
   private AppliedChange applyDraft(PendingDraft pending) {
@@ -272,9 +277,11 @@ final class StackRebase {
     if (edits.isEmpty()) {
       // A resolution that leaves nothing also replaces the change's open draft on a later base.
       ChangesetId open = isResolved && record != null ? record.findOpenDraft() : null;
-      if (keepsTarget(draft)) {droppedDrafts.add(
-          new DraftUpdate.DroppedDraft(
-              requireNonNullElse(open, draft.id()), onto.getLandedTop().position()));}
+      if (keepsTarget(draft)) {
+        droppedDrafts.add(
+            new DraftUpdate.DroppedDraft(
+                requireNonNullElse(open, draft.id()), onto.getLandedTop().position()));
+      }
       listedFiles.forEach(file -> orphanedPaths.add(file.path()));
       MergeMemory.getCurrent()
           .retainBytes(

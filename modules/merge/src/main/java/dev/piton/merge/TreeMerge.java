@@ -149,9 +149,13 @@ public final class TreeMerge {
             new TrackedFile(
                 new Version(path, change.oldValue()),
                 ourPath == null ? null : Version.ofNullable(ourPath, ours.getFile(ourPath)),
-                target != null ? Version.ofNullable(target, getChangedFile(target)) : isContested ? null : written);
+                target != null
+                    ? Version.ofNullable(target, getChangedFile(target))
+                    : isContested ? null : written);
         file.isLocationUnknown =
-            isContested || ourLocations.unknownPaths().contains(path) || theirRenames.unknownPaths().contains(path);
+            isContested
+                || ourLocations.unknownPaths().contains(path)
+                || theirRenames.unknownPaths().contains(path);
         files.add(file);
       }
       if (written != null && (change.oldValue() == null || target != null || isContested)) {

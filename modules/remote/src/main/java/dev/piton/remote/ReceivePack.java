@@ -112,7 +112,8 @@ record ReceivePack(GitObjects objects, RemoteUrl url, PushedStack.BaseFinder bas
     return messages;
   }
 
-  private List<String> updateRef(String ref, GitId id, ReceivedPack pack, List<GitId> shallowCommits) {
+  private List<String> updateRef(
+      String ref, GitId id, ReceivedPack pack, List<GitId> shallowCommits) {
     RequestContext.getCurrent().restartDeadline();
     RefName name = parseTarget(ref);
     boolean isReview = ref.startsWith(REVIEW_PREFIX);

@@ -17,6 +17,8 @@ import dev.piton.api.DraftUpdate;
 import dev.piton.api.FileEdit;
 import dev.piton.api.GitIndex;
 import dev.piton.api.GitObject;
+import dev.piton.api.RefName;
+import dev.piton.api.RefService;
 import dev.piton.api.RequestContext;
 import dev.piton.api.Scope;
 import dev.piton.model.Changeset;
@@ -26,6 +28,7 @@ import dev.piton.model.RepositoryPath;
 import dev.piton.model.git.GitCommitHeader;
 import dev.piton.model.git.GitId;
 import dev.piton.model.git.GitType;
+import dev.piton.testing.InMemoryRepository;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -375,6 +378,61 @@ class PushTest extends RemoteFixture {
     // The nearest sample below the base, sequence 103, is 64: the pack repeats 39 small commits.
     assertThat(receivedBytes.get()).isLessThan(source.equals("sampled") ? 20_000 : 1000);
     assertThat(repository.readMain().sequence()).isEqualTo(174);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusedLandListsNoDraftAtAnyTime(boolean hasReviewedCommit) throws Exception {
+    cloneRepository("", "repo.git");
+    commitFile("one", "1", "One\n");
+    if (hasReviewedCommit) {
+      push(REVIEW);
+    }
+    commitFile("d/a", "mine", "Two\n");
+    repository.landFiles(writeText("d/a", "theirs"));
+    long eventId = repository.getDrafts().readLastEventId();
+    assertRefused(LAND, "conflict");
+    assertThat(repository.getDrafts().readLastEventId()).isEqualTo(eventId);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"view/d.git", "repo.git"})
+  void replayOfAParentlessCommitIsRefused(String name) throws Exception {
+    cloneRepository("--depth 1 ", name);
+    commitFile("d/new", "1", "Mine\n");
+    repository.landFiles(FileEdit.deleteFile("d/e/b"));
+    runGit("-C a fetch -q --depth 1");
+    runGit("-C a rebase -q origin/main");
+    assertRefused(LAND, "may restore deleted files");
+    assertRefused(REVIEW, "may restore deleted files");
+    runGit("-C a rebase -q --onto HEAD~2 HEAD~1");
+    push(LAND);
+    assertThat(repository.findValue(repository.readMain().root(), RepositoryPath.of("d/e/b")))
+        .isNull();
+  }
+
+  @Test
+  void viewOfABranchDoesNotPushToMain() throws Exception {
+    RefService.CREATE.call(
+        repository,
+        InMemoryRepository.ADMIN,
+        new RefService.Creation(RefName.ofBranch("release"), repository.readMain().changeset()));
+    cloneRepository("", "view/d@branch:release.git");
+    commitFile("d/a", "3", "Backport\n");
+    // The in-memory repository refuses every land on a branch, and names it.
+    assertRefused(LAND, "branch=\"release\"");
+  }
+
+  @Test
+  void commitOfAnAbandonedDraftProposesNothing() throws Exception {
+    ChangesetId draft = createDraft(repository.readMain().changeset(), writeText("f", "1"));
+    cloneRepository("", "repo.git");
+    runGit("-C a pull -q origin refs/drafts/" + draft);
+    assertRefused("HEAD:refs/for/release", "which is for main");
+    repository.getDrafts().updateDrafts(InMemoryRepository.ADMIN, new DraftUpdate.Abandon(draft));
+    assertRefused(REVIEW, "was abandoned");
+    commitFile("g", "1", "Upper\n");
+    assertRefused(REVIEW, "was abandoned");
   }
 
   private void landCounter(int value) {

@@ -1,7 +1,5 @@
 package dev.piton.store;
 
-import dev.piton.api.Lineage;
-
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
 import dev.piton.api.ChangeRecord;
@@ -13,6 +11,7 @@ import dev.piton.api.DraftQuery;
 import dev.piton.api.DraftService;
 import dev.piton.api.DraftStatus;
 import dev.piton.api.DraftUpdate;
+import dev.piton.api.Lineage;
 import dev.piton.api.Repository;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Limits;

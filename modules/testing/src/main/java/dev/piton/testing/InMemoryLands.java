@@ -15,6 +15,7 @@ import dev.piton.api.RefName;
 import dev.piton.api.RefService;
 import dev.piton.api.Repository;
 import dev.piton.api.Squash;
+import dev.piton.api.StoredDraftKeys;
 import dev.piton.api.Tip;
 import dev.piton.model.BlobId;
 import dev.piton.model.Changeset;
@@ -120,6 +121,8 @@ final class InMemoryLands {
     if (stack.isEmpty()) {
       throw PitonException.invalidRequest("draft=" + top + " is not a draft");
     }
+    // Land-only drafts are the top of a stack, and land as changes do.
+    ids.removeIf(id -> StoredDraftKeys.isLandOnly(objects.getChangeset(id)));
     ids.forEach(drafts::checkNotAbandoned);
     String message = request.squashMessage();
     LandResult result =
@@ -130,7 +133,7 @@ final class InMemoryLands {
       drafts.setState(
           ids.get(index),
           DraftState.LANDED,
-          tips.get(tips.size() - (message == null ? ids.size() - index : 1)).changeset());
+          tips.get(tips.size() - (message == null ? stack.size() - index : 1)).changeset());
     }
     if (result instanceof LandResult.Landed) {
       ids.forEach(id -> drafts.supersedeOpenDrafts(id, _ -> true));
@@ -172,7 +175,7 @@ final class InMemoryLands {
       objects.getFiles(draft.files()).forEach(file -> caller.checkCanLand(file.path()));
       objects.getFiles(draft.files()).forEach(file -> paths.add(file.path()));
       paths.addAll(Text.parsePaths(Blobs.readText(repository, source.requireUnchanged())));
-      ChangesetId draftId = draftIds.isEmpty() ? null : draftIds.get(commits.size());
+      ChangesetId draftId = commits.size() < draftIds.size() ? draftIds.get(commits.size()) : null;
       commits.add(
           new ImportedCommit(
               new Description(
@@ -199,7 +202,15 @@ final class InMemoryLands {
                 touchedPaths.stream()
                     .anyMatch(touched -> touched.isWithin(path) || path.isWithin(touched)))
             .toList();
-    return conflicts.isEmpty() ? appendCommits(commits) : new LandResult.Conflict(conflicts);
+    if (!conflicts.isEmpty()) {
+      return new LandResult.Conflict(conflicts);
+    }
+    if (drafts.readStatuses(draftIds).stream()
+        .flatMap(status -> status.landings().stream())
+        .anyMatch(landing -> landing.position() > base.getLandedSequence())) {
+      throw PitonException.invalidRequest("a change of the stack has already landed");
+    }
+    return appendCommits(commits);
   }
 
   private LandResult appendCommits(List<ImportedCommit> commits) {

@@ -1,14 +1,13 @@
 package dev.piton.api.query;
 
 import dev.piton.api.Revision;
-import java.util.function.Supplier;
-
 import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.FileMode;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A rebase or a revert needs a decision on some paths. It created no usable draft. */
@@ -46,7 +45,11 @@ public final class ConflictException extends PitonException {
   }
 
   private ConflictException(
-      String message, ChangesetId onto, @Nullable String branch, @Nullable ChangesetId draft, List<Conflict> conflicts) {
+      String message,
+      ChangesetId onto,
+      @Nullable String branch,
+      @Nullable ChangesetId draft,
+      List<Conflict> conflicts) {
     super(ErrorCode.CONFLICT, message);
     this.branch = branch;
     this.onto = onto;

@@ -44,7 +44,11 @@ public interface Rewrites {
     if (!(onto instanceof Revision.Id) && (onto.findBranch() == null || onto.isMoving())) {
       throw PitonException.invalidRequest(
           "resolutions need the conflict's onto, which is %s, not onto=%s"
- .formatted(onto.findBranch() == null ? "a changeset id" : "branch:" + onto.findBranch() + ":ID", onto));
+              .formatted(
+                  onto.findBranch() == null
+                      ? "a changeset id"
+                      : "branch:" + onto.findBranch() + ":ID",
+                  onto));
     }
   }
 

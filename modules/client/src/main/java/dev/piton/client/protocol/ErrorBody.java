@@ -1,10 +1,9 @@
 package dev.piton.client.protocol;
 
-import dev.piton.api.Revision;
-
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.piton.api.AbandonedDraftException;
 import dev.piton.api.MainUnavailableException;
+import dev.piton.api.Revision;
 import dev.piton.api.SettledLandException;
 import dev.piton.api.query.ConflictException;
 import dev.piton.model.ChangesetId;
@@ -126,7 +125,6 @@ public record ErrorBody(Detail error) {
                     code, ErrorReason.tryParse(detail.reason()), detail.message(), null))
         .orElse(null);
   }
-
 
   private static @Nullable ConflictException parseConflict(
       Detail detail, String onto, List<ConflictException.Conflict> conflicts) {

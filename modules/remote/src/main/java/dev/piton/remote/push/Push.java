@@ -1,28 +1,25 @@
 package dev.piton.remote.push;
 
-import java.util.Objects;
-import dev.piton.query.read.DraftStack;
-
 import dev.piton.api.Caller;
 import dev.piton.api.DraftState;
 import dev.piton.api.DraftStatus;
-import dev.piton.api.DraftUpdate;
 import dev.piton.api.KeyLookups;
 import dev.piton.api.LandReplays;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.api.RefName;
 import dev.piton.api.Repository;
-import dev.piton.api.RequestContext;
 import dev.piton.api.Revision;
 import dev.piton.model.BranchLink;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
+import dev.piton.query.read.DraftStack;
 import dev.piton.remote.pack.GitObjects;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -137,7 +134,8 @@ public final class Push {
       return land(new LandRequest.OfDraft(getLandKey(), top));
     } catch (PitonException e) {
       // An attempt that was still on its way has taken the key, with drafts of its own.
-      LandResult.Landed earlier = e.getCode() == ErrorCode.INVALID_REQUEST ? findEarlierLand() : null;
+      LandResult.Landed earlier =
+          e.getCode() == ErrorCode.INVALID_REQUEST ? findEarlierLand() : null;
       if (earlier == null) {
         throw e;
       }
@@ -163,7 +161,8 @@ public final class Push {
     if (!Objects.equals(branch, draftBranch)) {
       throw PitonException.invalidRequest(
           "commit %s is draft=%s, which is for %s; cherry-pick it onto %s"
-              .formatted(stack.tip(), draft, RefName.describeTarget(draftBranch), describeTarget()));
+              .formatted(
+                  stack.tip(), draft, RefName.describeTarget(draftBranch), describeTarget()));
     }
     checkNotAbandoned(draft);
     PushedDrafts.checkCurrent(repository, draft);
@@ -173,7 +172,8 @@ public final class Push {
   private void checkNotAbandoned(ChangesetId base) {
     List<ChangesetId> drafts =
         DraftStack.readStack(repository, base).drafts().stream().map(each -> each.id()).toList();
-    for (DraftStatus status : drafts.isEmpty() ? List.<DraftStatus>of() : repository.getDrafts().readStatuses(drafts)) {
+    for (DraftStatus status :
+        drafts.isEmpty() ? List.<DraftStatus>of() : repository.getDrafts().readStatuses(drafts)) {
       if (status.state() == DraftState.ABANDONED) {
         throw PitonException.invalidRequest(
             "the push builds on draft=%s, which was abandoned; to propose it again, change its commit's message"

@@ -1,9 +1,7 @@
 package dev.piton.remote.push;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
-import dev.piton.api.AbandonedDraftException;
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
 import dev.piton.api.ChangeRecord;
@@ -93,7 +91,8 @@ final class PushedDrafts {
     while (listedCount > 0 && !hasEarlierDraft(commits.get(listedCount - 1))) {
       listedCount--;
     }
-    ChangesetId top = listedCount == 0 ? base : listDrafts(commits.subList(0, listedCount)).getLast();
+    ChangesetId top =
+        listedCount == 0 ? base : listDrafts(commits.subList(0, listedCount)).getLast();
     for (ConvertedCommit commit : commits.subList(listedCount, commits.size())) {
       top = stageDraft(StoredDraftKeys.LAND_ONLY_PREFIX + commit.id(), toChange(commit, top));
       if (!StoredDraftKeys.isLandOnly(repository.readChangeset(top))) {
@@ -105,7 +104,8 @@ final class PushedDrafts {
   }
 
   private boolean hasEarlierDraft(ConvertedCommit commit) {
-    return earlierDrafts.containsKey(getCommitKey(commit)) || earlierDrafts.containsKey(getFirstKey(commit));
+    return earlierDrafts.containsKey(getCommitKey(commit))
+        || earlierDrafts.containsKey(getFirstKey(commit));
   }
 
   /** The drafts of one attempt, and the update that lists the new ones. */
@@ -177,7 +177,7 @@ final class PushedDrafts {
     ChangesetId open = record.findOpenDraft();
     if (open == null || !Objects.equals(branch, repository.readChangeset(open).findBranch())) {
       throw PitonException.invalidRequest(
-          ("commit %s has the Change-Id of change=%s, which has landed, moved or was withdrawn; run git"
+          ("commit %s has the Change-Id of change=%s, which has landed or was withdrawn or moved; run git"
                   + " pull --rebase, or give the commit another Change-Id")
               .formatted(commit.id(), record.id()));
     }
@@ -189,8 +189,11 @@ final class PushedDrafts {
     ChangeRecord record = readRecord(repository, draft);
     ChangeRecord.Member member = record.getMember(draft);
     boolean isAbandoned = member.state() == DraftState.ABANDONED;
-    if (isAbandoned || member.version() != record.getLatest().version()
- || !Objects.equals(repository.readChangeset(draft).findBranch(), repository.readChangeset(record.getLatest().draft()).findBranch())) {
+    if (isAbandoned
+        || member.version() != record.getLatest().version()
+        || !Objects.equals(
+            repository.readChangeset(draft).findBranch(),
+            repository.readChangeset(record.getLatest().draft()).findBranch())) {
       throw PitonException.invalidRequest(
           "draft=%s of a pushed commit was %s; to propose it again, change the commit's message"
               .formatted(

@@ -1,12 +1,11 @@
 package dev.piton.remote.wire;
 
-import java.util.ArrayList;
-
 import dev.piton.api.RequestContext;
 import dev.piton.model.Limits;
 import dev.piton.model.PitonException;
 import dev.piton.model.git.GitId;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +16,8 @@ import java.util.Map;
  * @param updates the new id of each ref, in the request's order; zero for a deletion
  * @param shallowCommits those whose parents the client lacks
  */
-public record PushRequest(Map<String, GitId> updates, List<String> capabilities, List<GitId> shallowCommits) {
+public record PushRequest(
+    Map<String, GitId> updates, List<String> capabilities, List<GitId> shallowCommits) {
   private static final int MAX_REF_COUNT = 1000;
   private static final int MAX_REF_LENGTH = 1024;
   private static final int MAX_LINE_COUNT = 100_000;
@@ -27,12 +27,12 @@ public record PushRequest(Map<String, GitId> updates, List<String> capabilities,
     Map<String, GitId> updates = new LinkedHashMap<>();
     List<String> capabilities = List.of();
     List<GitId> shallowCommits = new ArrayList<>();
-int lineCount = 0;
+    int lineCount = 0;
     for (String line = reader.readLine(); line != null; line = reader.readLine()) {
       Limits.checkLimit("push line count", ++lineCount, MAX_LINE_COUNT);
       if (line.startsWith("shallow ")) {
- RequestContext.getCurrent().addParsedBytes(2L * line.length());
- shallowCommits.add(GitId.parse(line.substring("shallow ".length()).strip()));
+        RequestContext.getCurrent().addParsedBytes(2L * line.length());
+        shallowCommits.add(GitId.parse(line.substring("shallow ".length()).strip()));
         continue;
       }
       String[] parts = line.split("\0", 2);

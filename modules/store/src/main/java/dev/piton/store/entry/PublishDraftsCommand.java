@@ -14,7 +14,8 @@ import dev.piton.store.storage.WriteRetention;
  *
  * @param separatesTargets as in {@link ChangeRules}; needs cluster version 8
  */
-public record PublishDraftsCommand(DraftUpdate.Publish publish, boolean separatesTargets) implements StoreCommand {
+public record PublishDraftsCommand(DraftUpdate.Publish publish, boolean separatesTargets)
+    implements StoreCommand {
   static PublishDraftsCommand readFrom(int type, Decoder decoder) {
     if (!(DraftUpdate.readFrom(decoder) instanceof DraftUpdate.Publish publish)) {
       throw new CorruptDataException("log entry type=" + type + " holds no publication");
@@ -41,7 +42,8 @@ public record PublishDraftsCommand(DraftUpdate.Publish publish, boolean separate
     }
     context.updateDrafts(writer -> {
       rules.applyUpdate(writer, publish);
-      changes.recordDrops(context.getBuffer(), writer, rules, publish); });
+      changes.recordDrops(context.getBuffer(), writer, rules, publish);
+    });
     return Outcome.APPLIED;
   }
 

@@ -13,11 +13,12 @@ import dev.piton.store.storage.WriteRetention;
  * @param usesChangeRules false only in an entry of an earlier release
  * @param separatesTargets as in {@link ChangeRules}; needs cluster version 8
  */
-public record UpdateDraftsCommand(DraftUpdate update, boolean usesChangeRules, boolean separatesTargets)
-    implements StoreCommand {
+public record UpdateDraftsCommand(
+    DraftUpdate update, boolean usesChangeRules, boolean separatesTargets) implements StoreCommand {
   public UpdateDraftsCommand(DraftUpdate update, boolean usesChangeRules) {
     this(update, usesChangeRules, false);
   }
+
   static UpdateDraftsCommand readFrom(int type, Decoder decoder) {
     return new UpdateDraftsCommand(DraftUpdate.readFrom(decoder), type != 0x07, type == 0x59);
   }
@@ -37,7 +38,8 @@ public record UpdateDraftsCommand(DraftUpdate update, boolean usesChangeRules, b
     Storage storage = context.getStorage();
     if (usesChangeRules) {
       storage.getMain().recordChangeRules(context.getBuffer());
-      context.updateDrafts(writer -> new ChangeRules(storage, separatesTargets).applyUpdate(writer, update));
+      context.updateDrafts(
+          writer -> new ChangeRules(storage, separatesTargets).applyUpdate(writer, update));
     } else {
       storage.getMain().recordDraftUpdate(context.getBuffer());
       context.updateDrafts(writer -> writer.applyUpdate(update, storage.getObjects()));

@@ -1,14 +1,13 @@
 package dev.piton.store.land;
 
-import java.util.Map;
-import java.util.HashMap;
-
 import dev.piton.api.Deadline;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.PitonException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +30,9 @@ public final class ChangeLocks {
       return !Collections.disjoint(other.updated, checked)
           || !Collections.disjoint(updated, other.checked)
           || landed.entrySet().stream()
-              .anyMatch(each -> other.landed.containsKey(each.getKey()) && !each.getValue().equals(other.landed.get(each.getKey())));
+              .anyMatch(each ->
+                  other.landed.containsKey(each.getKey())
+                      && !each.getValue().equals(other.landed.get(each.getKey())));
     }
   }
 
@@ -47,12 +48,16 @@ public final class ChangeLocks {
    * orders two lands of one draft. It misses other drafts of the change, and what a squash omits.
    */
   Runnable acquireLandLock(
-      Set<ChangesetId> checked, Map<ChangesetId, ChangesetId> drafts, boolean isSquash, Deadline deadline) {
+      Set<ChangesetId> checked,
+      Map<ChangesetId, ChangesetId> drafts,
+      boolean isSquash,
+      Deadline deadline) {
     Map<ChangesetId, Object> landed = new HashMap<>(drafts);
     if (isSquash) {
       landed.replaceAll((_, _) -> new Object());
     }
-    return acquireLock(new Lock(checked, drafts.keySet(), landed, new CompletableFuture<>()), deadline);
+    return acquireLock(
+        new Lock(checked, drafts.keySet(), landed, new CompletableFuture<>()), deadline);
   }
 
   private Runnable acquireLock(Lock lock, Deadline deadline) {

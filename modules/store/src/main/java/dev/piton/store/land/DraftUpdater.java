@@ -83,7 +83,8 @@ public final class DraftUpdater {
       checkUpdate(update);
       Set<ChangesetId> change = index.readChanges(List.of(update.draft()));
       LogClient.awaitApplied(
-          proposeUnderLock(Set.of(), change, () -> new UpdateDraftsCommand(update, true, separatesTargets())),
+          proposeUnderLock(
+              Set.of(), change, () -> new UpdateDraftsCommand(update, true, separatesTargets())),
           LogClient.COMMIT_TIMEOUT);
       checkUpdate(update);
     }
@@ -183,10 +184,10 @@ public final class DraftUpdater {
     // A land of an amended or moved draft must fail, so the two exclude each other.
     TargetRules targets = new TargetRules(storage);
     boolean invalidates =
-        targets.changesTarget(publish) ||
-        publish.replacements().stream()
-            .map(replacement -> readDraft(replacement.draft()))
-            .anyMatch(draft -> Lineage.findPredecessor(draft, Lineage.Kind.AMENDMENT) != null);
+        targets.changesTarget(publish)
+            || publish.replacements().stream()
+                .map(replacement -> readDraft(replacement.draft()))
+                .anyMatch(draft -> Lineage.findPredecessor(draft, Lineage.Kind.AMENDMENT) != null);
     CompletableFuture<Outcome> outcome =
         proposeUnderLock(
             isCompareAndSwap && !invalidates ? Set.of() : updated,
@@ -196,7 +197,8 @@ public final class DraftUpdater {
               List<DraftUpdate.Expectation> expectations = checkPublication(caller, publish);
               targets.checkPublication(caller, publish);
               return isCompareAndSwap
-                  ? new PublishDraftsCommand(publish.withExpectations(expectations), separatesTargets())
+                  ? new PublishDraftsCommand(
+                      publish.withExpectations(expectations), separatesTargets())
                   : new UpdateDraftsCommand(publish.withExpectations(List.of()), true);
             });
     boolean isRejected =

@@ -1,7 +1,5 @@
 package dev.piton.store.land;
 
-import dev.piton.api.StoredDraftKeys;
-
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
 import dev.piton.api.DraftState;
@@ -10,6 +8,7 @@ import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.api.Lineage;
 import dev.piton.api.Squash;
+import dev.piton.api.StoredDraftKeys;
 import dev.piton.api.Tip;
 import dev.piton.model.BlobRef;
 import dev.piton.model.Changeset;
@@ -29,7 +28,6 @@ import dev.piton.model.TreeValue;
 import dev.piton.query.read.DraftStack;
 import dev.piton.query.read.LogEntries.Header;
 import dev.piton.store.replication.LogClient;
-import dev.piton.store.storage.ChangeTable;
 import dev.piton.store.storage.DraftIndex;
 import dev.piton.store.storage.ObjectTable;
 import dev.piton.store.storage.Storage;
@@ -59,7 +57,7 @@ final class LandPreparer {
   private final ObjectTable objects;
 
   private final DraftIndex drafts;
-  
+
   private final LogClient logClient;
   private final Uploader uploader;
   private final ChangeResolver resolver;
@@ -69,7 +67,6 @@ final class LandPreparer {
     this.logClient = logClient;
     this.objects = storage.getObjects();
     this.drafts = storage.getDrafts();
-    
 
     this.uploader = uploader;
     this.resolver = new ChangeResolver(storage);
@@ -169,8 +166,8 @@ final class LandPreparer {
         .forEach(header -> {
           Changeset draft = header.changeset();
           Description source = draft.description();
- // A land-only draft lands as a change of the caller does.
- boolean isListed = !StoredDraftKeys.isLandOnly(draft);
+          // A land-only draft lands as a change of the caller does.
+          boolean isListed = !StoredDraftKeys.isLandOnly(draft);
           commits.add(
               new ImportedCommit(
                   new Description(

@@ -1,13 +1,12 @@
 package dev.piton.store.land;
 
-import dev.piton.model.BranchLink;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Ref;
 import dev.piton.api.RefName;
 import dev.piton.api.RefService;
 import dev.piton.api.Tip;
+import dev.piton.model.BranchLink;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.PitonException;
@@ -56,7 +55,7 @@ record LandTarget(Storage storage, Tip main, @Nullable Ref branch) {
           && (branch == null
               || !(name.equals(branch.name().name())
                   || (BranchLink.isInherited(draft.changeset())
- && name.equals(stack.base().changeset().findBranch()))))) {
+                      && name.equals(stack.base().changeset().findBranch()))))) {
         throw createBranchError("draft=" + draft.id() + " is for ", name);
       }
     }

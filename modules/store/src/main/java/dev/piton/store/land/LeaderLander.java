@@ -22,7 +22,6 @@ import java.lang.ref.SoftReference;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
@@ -128,8 +127,8 @@ final class LeaderLander implements AutoCloseable {
 
   /**
    * Applies every earlier update and land of the changes of {@code requireOpen}, and excludes later
-   * ones until {@code attempt} ends. The same holds for amendments, moves and other lands of the land's own changes.
-   * Another leader ignores the lock, so the land is tied to this term.
+   * ones until {@code attempt} ends. The same holds for amendments, moves and other lands of the
+   * land's own changes. Another leader ignores the lock, so the land is tied to this term.
    */
   private void lockChanges(LandRequest.OfDraft land, Attempt attempt) {
     Map<ChangesetId, ChangesetId> landedDrafts =
@@ -139,11 +138,13 @@ final class LeaderLander implements AutoCloseable {
             .stream()
             .map(draft -> drafts.findRow(draft.id()))
             .filter(Objects::nonNull)
-            .collect(Collectors.toMap(DraftIndex.Row::change, DraftIndex.Row::id, (_, upper) -> upper));
+            .collect(
+                Collectors.toMap(DraftIndex.Row::change, DraftIndex.Row::id, (_, upper) -> upper));
     Runnable release =
         changeLocks.acquireLandLock(
             logClient.readConfirmingAbsence(() -> drafts.readChanges(land.requireOpen())),
-            landedDrafts, land.squashMessage() != null,
+            landedDrafts,
+            land.squashMessage() != null,
             Deadline.after(LogClient.LEADER_TIMEOUT));
     var _ = attempt.completion.thenRun(release);
     attempt.checkedTerm = logClient.getLeaderTerm();

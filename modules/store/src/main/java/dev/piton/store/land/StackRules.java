@@ -1,29 +1,29 @@
 package dev.piton.store.land;
 
-import dev.piton.api.StoredDraftKeys;
-import dev.piton.model.PitonException;
-import dev.piton.model.Description;
-import java.util.List;
-import dev.piton.model.RepositoryPath;
-import dev.piton.api.DraftStatus;
-import java.util.Map;
-import dev.piton.api.Lineage;
-import dev.piton.store.storage.ChangeTable;
-import dev.piton.store.storage.DraftIndex;
-import dev.piton.api.RefName;
-import dev.piton.api.DraftState;
-import java.util.function.Consumer;
-import java.util.Objects;
-import dev.piton.model.ChangesetId;
-import java.util.HashMap;
-import dev.piton.api.ChangeRecord;
-import java.util.Set;
-import dev.piton.store.storage.ObjectTable;
-import java.util.HashSet;
-import dev.piton.query.read.DraftStack;
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.api.ChangeRecord;
+import dev.piton.api.DraftState;
+import dev.piton.api.DraftStatus;
+import dev.piton.api.Lineage;
+import dev.piton.api.RefName;
+import dev.piton.api.StoredDraftKeys;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.Description;
+import dev.piton.model.PitonException;
+import dev.piton.model.RepositoryPath;
+import dev.piton.query.read.DraftStack;
 import dev.piton.query.read.LogEntries.Header;
+import dev.piton.store.storage.ChangeTable;
+import dev.piton.store.storage.DraftIndex;
+import dev.piton.store.storage.ObjectTable;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * Keeps a land from undoing a decision about one of its changes: an amendment, a move to another
@@ -100,7 +100,9 @@ final class StackRules {
       throw PitonException.invalidRequest(
           "the change of draft=%s has already landed%s changeset=%s; rebase the stack first"
               .formatted(
-                  draft, Lineage.isSquash(landed) ? ", squashed into" : " as", landing.changeset()));
+                  draft,
+                  Lineage.isSquash(landed) ? ", squashed into" : " as",
+                  landing.changeset()));
     }
     if (!Lineage.isSquash(landed) || landing.draft().equals(landed.draft())) {
       return;
@@ -130,7 +132,8 @@ final class StackRules {
             if (writer != null) {
               throw PitonException.invalidRequest(
                   "draft=%s has content at path=%s that draft=%s kept out of the squash changeset=%s; rebase that draft, and this stack onto the result"
-                      .formatted(draft, PitonException.quoteValue(path.toString()), writer, squash));
+                      .formatted(
+                          draft, PitonException.quoteValue(path.toString()), writer, squash));
             }
           };
       visitPaths(draft, check);

@@ -1,21 +1,21 @@
 package dev.piton.store.land;
 
 import dev.piton.api.Caller;
-import dev.piton.model.PitonException;
-import dev.piton.model.ErrorCode;
-import dev.piton.store.storage.ObjectTable;
-import dev.piton.store.storage.ChangeRules;
-import dev.piton.store.storage.Storage;
-import dev.piton.store.storage.ChangeTable;
-import dev.piton.model.Changeset;
+import dev.piton.api.ChangeRecord;
+import dev.piton.api.DraftUpdate;
 import dev.piton.api.RefName;
 import dev.piton.api.RefService;
-import java.util.Objects;
+import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
-import org.jspecify.annotations.Nullable;
-import dev.piton.api.DraftUpdate;
-import dev.piton.api.ChangeRecord;
+import dev.piton.model.ErrorCode;
+import dev.piton.model.PitonException;
+import dev.piton.store.storage.ChangeRules;
+import dev.piton.store.storage.ChangeTable;
+import dev.piton.store.storage.ObjectTable;
+import dev.piton.store.storage.Storage;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A change has one target: the branch of its latest draft, or main. These rules keep a publication
@@ -38,7 +38,9 @@ final class TargetRules {
         .anyMatch(each -> !hasTarget(changes.readRecord(each.source()), each.draft()));
   }
 
-  /** Throws FORBIDDEN for a move of another subject's change, and INVALID_REQUEST for one to main. */
+  /**
+   * Throws FORBIDDEN for a move of another subject's change, and INVALID_REQUEST for one to main.
+   */
   void checkPublication(Caller caller, DraftUpdate.Publish publish) {
     List<DraftUpdate.Replacement> rewrites = listRewrites(publish);
     for (DraftUpdate.Replacement each : rewrites) {

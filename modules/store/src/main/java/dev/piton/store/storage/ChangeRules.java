@@ -1,13 +1,11 @@
 package dev.piton.store.storage;
 
-import java.util.Objects;
-import dev.piton.model.BranchLink;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.DraftState;
 import dev.piton.api.DraftUpdate;
 import dev.piton.api.Lineage;
+import dev.piton.model.BranchLink;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Description;
@@ -19,6 +17,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -67,7 +66,9 @@ public final class ChangeRules {
       if (row.state() == DraftState.LANDED
           && (row.equals(draft)
               || hasLandedAfter(
-                  row, draft.id(), row.number() > draft.number() ? 0 : readBasePosition(draft.id())))) {
+                  row,
+                  draft.id(),
+                  row.number() > draft.number() ? 0 : readBasePosition(draft.id())))) {
         return PitonException.invalidRequest(
             "draft=" + draft.id() + " has landed as changeset=" + row.landedAs());
       }
@@ -127,7 +128,8 @@ public final class ChangeRules {
             // A draft that landed through its rebase remains a valid parent of other drafts.
             .filter(row ->
                 landedRows.stream()
-                    .noneMatch(landed -> hasLandedAfter(landed, row.id(), readBasePosition(row.id()))))
+                    .noneMatch(
+                        landed -> hasLandedAfter(landed, row.id(), readBasePosition(row.id()))))
             .limit(DraftIndexWriter.EVENT_IDS_PER_ENTRY - 1);
     return Stream.concat(otherRows, Stream.of(draft))
         .sorted(Comparator.comparingLong(Row::number))
@@ -174,7 +176,8 @@ public final class ChangeRules {
         index.readRow(dropped.source()).change(),
         draft ->
             draft.equals(dropped.source())
- || (hasSameTarget(draft, dropped.source()) && readBasePosition(draft) < dropped.baseSequence()));
+                || (hasSameTarget(draft, dropped.source())
+                    && readBasePosition(draft) < dropped.baseSequence()));
   }
 
   private boolean hasSameTarget(ChangesetId draft, ChangesetId other) {
@@ -199,7 +202,9 @@ public final class ChangeRules {
                     && hasLandedAfter(row, draft.id(), readBasePosition(draft.id()))));
   }
 
-  /** Returns whether the target of {@code draft} has the land of {@code row} above {@code position}. */
+  /**
+   * Returns whether the target of {@code draft} has the land of {@code row} above {@code position}.
+   */
   boolean hasLandedAfter(Row row, ChangesetId draft, long position) {
     ChangesetId landedAs = row.landedAs();
     return landedAs != null
@@ -207,7 +212,9 @@ public final class ChangeRules {
         && (!separatesTargets || isInTarget(landedAs, draft));
   }
 
-  /** A draft on an imported changeset off main may name no branch, and then fits any that has it. */
+  /**
+   * A draft on an imported changeset off main may name no branch, and then fits any that has it.
+   */
   private boolean isInTarget(ChangesetId landed, ChangesetId draft) {
     String branch = objects.readChangeset(draft).findBranch();
     if (branch != null) {

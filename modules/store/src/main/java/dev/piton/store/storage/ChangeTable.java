@@ -112,7 +112,8 @@ public final class ChangeTable {
       if (!state.isDropped()
           && state.rows.stream()
               .noneMatch(row ->
-                  writer.isOpen(row.id()) || rules.hasLandedAfter(row, dropped.source(), dropped.baseSequence()))) {
+                  writer.isOpen(row.id())
+                      || rules.hasLandedAfter(row, dropped.source(), dropped.baseSequence()))) {
         buffer.addRecord(
             Column.MAIN,
             Keys.encodeChange(change),

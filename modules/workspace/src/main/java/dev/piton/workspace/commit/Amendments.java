@@ -1,7 +1,5 @@
 package dev.piton.workspace.commit;
 
-import dev.piton.api.RefName;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Blobs;
@@ -13,6 +11,7 @@ import dev.piton.api.DraftStatus;
 import dev.piton.api.DraftUpdate;
 import dev.piton.api.FileEdit;
 import dev.piton.api.Lineage;
+import dev.piton.api.RefName;
 import dev.piton.api.Repository;
 import dev.piton.api.Revision;
 import dev.piton.api.Squash;
@@ -172,7 +171,10 @@ public final class Amendments {
     long basePosition = DraftStack.readStack(repository, status.draft()).getBasePosition();
     String branch = repository.readChangeset(draft).findBranch();
     DraftStatus.Landing landing = EarlierLands.findLastLanding(repository, status, branch);
-    ChangesetId landedAs = landing != null && landing.position() > basePosition ? landing.changeset() : status.findLandedAs();
+    ChangesetId landedAs =
+        landing != null && landing.position() > basePosition
+            ? landing.changeset()
+            : status.findLandedAs();
     if (landedAs != null) {
       throw new WorkspaceException(
           "draft=%s has already landed as %s; run piton rebase, then commit without --amend"

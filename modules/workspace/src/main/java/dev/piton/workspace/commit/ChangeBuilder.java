@@ -54,7 +54,8 @@ final class ChangeBuilder {
             Objects.requireNonNull(request.message()),
             buildEdits(workspace, status, request.caller(), status.scan().changes()),
             request.requireUnchanged())
-        .withBranch(request.branch() != null ? request.branch() : workspace.getState().base().branch());
+        .withBranch(
+            request.branch() != null ? request.branch() : workspace.getState().base().branch());
   }
 
   static void checkChanges(Workspace workspace, WorkspaceStatus status, CommitRequest request) {

@@ -223,7 +223,9 @@ public final class Drafts {
   private static boolean hasChange(Repository repository, ChangesetId id, Change change) {
     Changeset draft = repository.readChangeset(id);
     return change.base().equals(draft.parent())
-        && (change.lineage() == null || change.lineage().branch() == null || change.lineage().branch().equals(draft.findBranch()))
+        && (change.lineage() == null
+            || change.lineage().branch() == null
+            || change.lineage().branch().equals(draft.findBranch()))
         && EarlierLands.isSameChange(repository, draft, change);
   }
 

@@ -1,12 +1,10 @@
 package dev.piton.workspace.commit;
 
-import dev.piton.model.BranchLink;
-import dev.piton.api.DraftStatus;
-
 import static java.util.Objects.requireNonNullElse;
 
 import dev.piton.api.Blobs;
 import dev.piton.api.Change;
+import dev.piton.api.DraftStatus;
 import dev.piton.api.FileEdit;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
@@ -14,12 +12,12 @@ import dev.piton.api.Repository;
 import dev.piton.api.Revision;
 import dev.piton.merge.LandedHistory;
 import dev.piton.model.BlobId;
+import dev.piton.model.BranchLink;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Digest;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
-import java.time.OffsetDateTime;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -63,7 +61,11 @@ public final class EarlierLands {
       }
       DraftStatus.Landing landing = findLastLanding(repository, status, changeset.findBranch());
       return landing != null
-              && !repository.readChangeset(landing.draft()).description().time().isBefore(changeset.description().time())
+              && !repository
+                  .readChangeset(landing.draft())
+                  .description()
+                  .time()
+                  .isBefore(changeset.description().time())
           ? landing.changeset()
           : status.findLandedAs();
     }
@@ -78,7 +80,8 @@ public final class EarlierLands {
     }
     ChangesetId tip = branch == null ? null : Revision.ofTip(branch).resolveId(repository);
     return status.landings().reversed().stream()
-        .filter(landing -> tip == null
+        .filter(landing ->
+            tip == null
                 ? repository.readChangeset(landing.changeset()).isOnMain()
                 : BranchLink.isAncestor(landing.changeset(), tip, repository::readChangeset))
         .findFirst()

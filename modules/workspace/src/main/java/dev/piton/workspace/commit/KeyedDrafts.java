@@ -69,7 +69,8 @@ public final class KeyedDrafts {
 
   /**
    * Moves {@code workspace} to {@code result}, the open draft or the land of an earlier run, as
-   * that run would have. Leaves it if that would go back, drop a draft or change its branch, or if an edit conflicts.
+   * that run would have. Leaves it if that would go back, drop a draft or change its branch, or if
+   * an edit conflicts.
    */
   public static void tryMoveToResult(Workspace workspace, ChangesetId result) {
     Base base = workspace.getState().base();
@@ -87,7 +88,9 @@ public final class KeyedDrafts {
                         > (base.sequence() != null
                             ? base.sequence()
                             : repository.readChangeset(base.changeset()).getPosition()));
-    if (followsBase && Objects.equals(base.branch(), changeset.findBranch()) && workspace.getState().pendingLand() == null
+    if (followsBase
+        && Objects.equals(base.branch(), changeset.findBranch())
+        && workspace.getState().pendingLand() == null
         && workspace.findPendingRebase() == null) {
       try {
         workspace.update(UpdateRequest.of(new Revision.Id(result), false));

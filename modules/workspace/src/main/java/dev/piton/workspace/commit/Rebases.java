@@ -1,7 +1,5 @@
 package dev.piton.workspace.commit;
 
-import java.util.Objects;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Caller;
@@ -43,6 +41,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;

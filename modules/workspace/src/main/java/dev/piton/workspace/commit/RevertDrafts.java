@@ -1,5 +1,8 @@
 package dev.piton.workspace.commit;
 
+import dev.piton.api.ChangeRecord;
+import dev.piton.workspace.state.WorkspaceException;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -153,8 +156,14 @@ public final class RevertDrafts {
         isAbandoned = true;
       }
       change = draft;
-      if (!isAbandoned && readStatus(draft).openDraft() != null) {
-        return draft;
+      ChangesetId open = isAbandoned ? null : readStatus(draft).openDraft();
+      if (open != null) {
+        if (hasSameBranch(open, draft)) {
+          return draft;
+        }
+        // The earlier revert was moved to another target, which says nothing about this one.
+        keyed = keyed.deriveDraftKey(draft);
+        continue;
       }
       boolean hasEvent = pending.hasEventSinceStart(draft);
       if (hasEvent && !isAbandoned && hasParent(draft, onto)) {
@@ -205,12 +214,15 @@ public final class RevertDrafts {
     }
     ChangesetId first = findOrCreateDraft(key, onto);
     if (hasParent(first, onto)) {
+      checkNotAmended(readRecord(first), first);
       return first;
     }
     while (true) {
       ChangesetId staged = stageRevert(caller.ensureDraftKey(), onto, first);
       List<FileChange> files = readFiles(staged);
-      DraftStatus status = readStatus(first);
+      ChangeRecord record = readRecord(first);
+      checkNotAmended(record, first);
+      DraftStatus status = record.getStatus(first);
       ChangesetId open = status.openDraft();
       if (open != null
           && readFiles(open).equals(files)
@@ -223,6 +235,26 @@ public final class RevertDrafts {
         return staged;
       }
     }
+  }
+
+  /** A plain revert would undo the amendment. */
+  private void checkNotAmended(ChangeRecord record, ChangesetId first) {
+    ChangesetId open = record.findOpenDraft();
+    if (open != null && record.isAmendedSince(first, repository::readChangeset)) {
+      pending.deleteRecord();
+      throw new WorkspaceException(
+          "the revert of changeset=%s is open as draft=%s, which was amended; land or rebase that, or abandon it and repeat the command"
+              .formatted(reverted, open));
+    }
+  }
+
+  private boolean hasSameBranch(ChangesetId draft, ChangesetId other) {
+    return Objects.equals(
+        repository.readChangeset(draft).findBranch(), repository.readChangeset(other).findBranch());
+  }
+
+  private ChangeRecord readRecord(ChangesetId draft) {
+    return requireNonNull(ChangeRecord.readRecords(repository, List.of(draft)).get(draft));
   }
 
   private DraftStatus readStatus(ChangesetId draft) {

@@ -125,7 +125,8 @@ record UnmovedLand(
             requireNonNull(request.message()),
             recordRenames(workspace, edits, status, target),
             request.requireUnchanged())
-        .withBranch(request.branch() != null ? request.branch() : workspace.getState().base().branch());
+        .withBranch(
+            request.branch() != null ? request.branch() : workspace.getState().base().branch());
   }
 
   /** The renames of {@code status} start at the old base, so they are detected again. */
