@@ -1134,7 +1134,7 @@ components:
           description: With true, the change's proposer restores a draft that was discarded or replaced. With false, the caller has only another subject's rights.
         resolutions:
           type: array
-          description: One file for each conflicting path of each conflicting draft so far, without the markers of the merge. Needs the id from the conflict as onto.
+          description: One file for each conflicting path of each conflicting draft so far, without the markers of the merge. Needs the conflict's onto.
           items:
             $ref: '#/components/schemas/FileEdit'
             properties:
@@ -1156,7 +1156,7 @@ components:
         onto: {type: string, description: 'A revision. With branch:NAME, the draft is for that branch.'}
         resolutions:
           type: array
-          description: One file for each conflicting path. Needs ID from the conflict as onto, or branch:NAME:ID.
+          description: One file for each conflicting path. Needs the conflict's onto.
           items: {$ref: '#/components/schemas/FileEdit'}
     RefKind:
       type: string
@@ -1278,8 +1278,8 @@ components:
                     description: The mode of merged, which a resolution without a mode takes.
                     type: [string, 'null']
             onto:
-              description: The changeset onto which a rebase or a revert was tried.
-              $ref: '#/components/schemas/Id'
+              type: string
+              description: The changeset onto which a rebase, a revert or a cherry-pick was tried; branch:NAME:ID if the request named a branch.
             draft:
               description: The draft of the stack that conflicts in a rebase, or the abandoned draft that a Piton-Draft-Key names.
               $ref: '#/components/schemas/Id'

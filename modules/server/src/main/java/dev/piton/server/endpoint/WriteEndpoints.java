@@ -1,8 +1,5 @@
 package dev.piton.server.endpoint;
 
-import dev.piton.api.query.ConflictException;
-import java.util.function.Supplier;
-
 import static dev.piton.server.admission.RequestClass.BULK;
 import static dev.piton.server.admission.RequestClass.LAND;
 import static dev.piton.server.admission.RequestClass.QUERY;
@@ -15,6 +12,7 @@ import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.api.Repository;
 import dev.piton.api.Revision;
+import dev.piton.api.query.ConflictException;
 import dev.piton.api.query.Resolution;
 import dev.piton.api.query.Rewrites;
 import dev.piton.client.protocol.Bodies;
@@ -32,6 +30,7 @@ import dev.piton.server.http.Route;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /** Uploads, lands and drafts. A read-only caller is rejected before its body is read. */
 public final class WriteEndpoints {
@@ -101,16 +100,24 @@ public final class WriteEndpoints {
     Caller caller = exchange.getWriter();
     ChangeParser.Rebase request =
         ChangeParser.parseRebase(exchange.openParsedBody(), repository, caller);
-    sendRewrite(exchange, request.onto(), () -> rewrites.rebaseDraft(
-            caller, request.draft(), request.onto(), request.resolutions(), request.rights()));
+    sendRewrite(
+        exchange,
+        request.onto(),
+        () ->
+            rewrites.rebaseDraft(
+                caller, request.draft(), request.onto(), request.resolutions(), request.rights()));
   }
 
   private void serveRevert(Exchange exchange) throws IOException {
     Caller caller = exchange.getWriter();
     Map<String, String> fields =
         JsonReader.readTextFields(exchange.openParsedBody(), "changeset", "onto", "author");
-    sendRewrite(exchange, getOnto(fields), () -> rewrites.revertChangeset(
-            caller, getId(fields, "changeset"), getOnto(fields), fields.get("author")));
+    sendRewrite(
+        exchange,
+        getOnto(fields),
+        () ->
+            rewrites.revertChangeset(
+                caller, getId(fields, "changeset"), getOnto(fields), fields.get("author")));
   }
 
   private void serveCherryPick(Exchange exchange) throws IOException {
@@ -118,14 +125,18 @@ public final class WriteEndpoints {
     ChangeParser.Rebase request =
         ChangeParser.parseCherryPick(exchange.openParsedBody(), repository, caller);
     List<FileEdit> edits = request.resolutions().stream().map(Resolution::edit).toList();
-    sendRewrite(exchange, request.onto(), () -> rewrites.cherryPickChangeset(caller, request.draft(), request.onto(), edits));
+    sendRewrite(
+        exchange,
+        request.onto(),
+        () -> rewrites.cherryPickChangeset(caller, request.draft(), request.onto(), edits));
   }
 
   /**
    * A conflict's {@code onto} keeps the request's branch. The SDK adds that itself, and in release
    * 0.7.0 parses only an id. Each of its rewrites has a timeout and a key, but no user agent.
    */
-  private void sendRewrite(Exchange exchange, Revision onto, Supplier<ChangesetId> rewrite) throws IOException {
+  private void sendRewrite(Exchange exchange, Revision onto, Supplier<ChangesetId> rewrite)
+      throws IOException {
     boolean isSdk =
         exchange.findHeader("User-Agent") == null
             && exchange.findHeader(Headers.TIMEOUT) != null

@@ -1,12 +1,10 @@
 package dev.piton.workspace.commit;
 
-import dev.piton.api.ChangeRecord;
-import dev.piton.workspace.state.WorkspaceException;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Caller;
+import dev.piton.api.ChangeRecord;
 import dev.piton.api.DraftStatus;
 import dev.piton.api.DraftUpdate;
 import dev.piton.api.Repository;
@@ -23,6 +21,7 @@ import dev.piton.model.FileChange;
 import dev.piton.model.PitonException;
 import dev.piton.workspace.Workspace;
 import dev.piton.workspace.state.Base;
+import dev.piton.workspace.state.WorkspaceException;
 import dev.piton.workspace.update.UpdateResult;
 import java.nio.file.Path;
 import java.util.ArrayList;
