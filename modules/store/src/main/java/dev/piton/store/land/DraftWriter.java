@@ -151,8 +151,13 @@ public final class DraftWriter {
                     null,
                     null,
                     requiredPaths,
-addBranch(Lineage.addEditors(createExtensions(caller, change.lineage(), isListed), writers), branch, change, stack.getTop())),
-fileList),
+                    addBranch(
+                        Lineage.addEditors(
+                            createExtensions(caller, change.lineage(), isListed), writers),
+                        branch,
+                        change,
+                        stack.getTop())),
+                fileList),
             caller.draftKey());
     if (isListed && StoredDraftKeys.isLandOnly(changeset)) {
       throw PitonException.invalidRequest(

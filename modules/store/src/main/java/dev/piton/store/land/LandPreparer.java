@@ -178,11 +178,13 @@ final class LandPreparer {
                       null,
                       isListed ? header.id() : null,
                       Text.empty(),
-isListed ? Lineage.addEditors(
-                          Lineage.createLandExtensions(
-                              drafts.readProposer(header.id(), objects), List.of(draft), false),
-                          DraftAttribution.listWriters(drafts, objects, List.of(header.id()))) : Map.of()),
-rewriteCopySources(draft.files(), stack.base().id(), lowerPaths, staging)));
+                      isListed
+                          ? Lineage.addEditors(
+                              Lineage.createLandExtensions(
+                                  drafts.readProposer(header.id(), objects), List.of(draft), false),
+                              DraftAttribution.listWriters(drafts, objects, List.of(header.id())))
+                          : Map.of()),
+                  rewriteCopySources(draft.files(), stack.base().id(), lowerPaths, staging)));
           draft
               .files()
               .iterateFiles(objects::readObject)
