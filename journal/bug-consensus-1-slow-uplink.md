@@ -29,4 +29,5 @@ sent forever. And heartbeats, which are small and have their own connection, wer
 **Cost.** About 30 bytes in each report. The uncommitted entries are lost, so their writers get an unknown outcome and repeat. A link between 1 MiB/s and the offered
 load delays lands without a handover. A follower of 0.7.0 reports none of this, and sends no progress, so the fix holds once a majority is upgraded.
 
-**Tests.** `LinkFaultsClusterTest.followerBehindASlowLinkCatchesUp`, `leaderWhoseEntriesDoNotArriveHandsOver`, and `LinkFaultsTest`.
+**Tests.** `LinkFaultsClusterTest.followerBehindASlowLinkAcknowledgesALargeEntry`, `leaderWhoseEntriesDoNotArriveHandsOver`, and `LinkFaultsTest`.
+The first form of the former passed without the fix: a follower gets the entry from the socket buffers, and only its acknowledgement is lost.

@@ -46,17 +46,12 @@ class LinkFaultsClusterTest {
   }
 
   @Test
-  void followerBehindASlowLinkCatchesUp() throws IOException {
+  void followerBehindASlowLinkAcknowledgesALargeEntry() throws IOException {
     startCluster(3);
-    RaftTestNode follower = others.getFirst();
-    cluster.getLink(leader, follower).bytesPerSecond = SLOW_BYTES_PER_SECOND;
+    cluster.stopNode(others.getLast());
+    cluster.getLink(leader, others.getFirst()).bytesPerSecond = SLOW_BYTES_PER_SECOND;
 
-    for (int index = 0; index < 2; index++) {
-      assertThat(isSuccessful(leader.proposeValue(index + LARGE_VALUE))).isTrue();
-    }
-
-    waitUntil("the follower's apply", () -> follower.machine.getValues().size() == 3);
-    assertThat(leader.getRole()).isEqualTo(LogStatus.Role.LEADER);
+    assertThat(isSuccessful(leader.proposeValue(LARGE_VALUE))).isTrue();
   }
 
   @Test
