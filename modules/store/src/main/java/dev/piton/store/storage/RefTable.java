@@ -120,12 +120,13 @@ public final class RefTable {
     Ref ref =
         new Ref(
             name, changeset, old == null ? changeset : old.start(), annotation, counts.version + 1);
-    if (old != null) {
-      buffer.deleteRecord(Column.MAIN, encodeVersion(old.version()));
-    }
     byte[] value = Encoder.encodeAll(ref::writeTo);
     buffer.addRecord(Column.MAIN, encodeName(name.toGitName()), value);
     buffer.addRecord(Column.MAIN, encodeVersion(ref.version()), value);
+    // A reader can see the first records of a write without the rest, and must find one version.
+    if (old != null) {
+      buffer.deleteRecord(Column.MAIN, encodeVersion(old.version()));
+    }
     buffer.addRecord(
         Column.MAIN,
         COUNTS_KEY,
