@@ -317,6 +317,7 @@ public final class Workspace implements AutoCloseable {
     unresolvedPaths.addAll(files.keptPaths());
     unresolvedPaths.addAll(files.replaceablePaths());
     Base base = state.base().moveTo(target, getRepository().readChangeset(target), revision);
+    PathMarks.UNTRACKED_CONFLICTS.addPaths(locked, files.untrackedPaths());
     // No index has the new generation, so the scan lists the target's.
     writeState(
         WorkspaceState.of(base, state.paths(), WorkspaceState.createGeneration())

@@ -8,7 +8,9 @@ import dev.piton.api.Revision;
 import dev.piton.api.query.PageRequest;
 import dev.piton.merge.DraftRewriter;
 import dev.piton.model.ChangesetId;
+import dev.piton.model.GitCommitId;
 import dev.piton.model.RepositoryPath;
+import dev.piton.model.TreeValue;
 import dev.piton.query.RepositoryQueries;
 import dev.piton.testing.InMemoryRepository;
 import dev.piton.workspace.commit.CommitRequest;
@@ -68,6 +70,39 @@ class LocalMergeTest extends WorkspaceFixture {
     repository.replaceFiles(Map.of("old/x", FILE, "old/new", "file:main"));
     assertThat(update(true).conflictPaths()).map(Object::toString).containsExactly("old/new");
     assertThat(readFiles()).isEqualTo(Map.of("moved/x", FILE, "old/new", "file:main"));
+  }
+
+  @Test
+  void additionDeepInADirectoryThatMainMovedConflicts() throws IOException {
+    checkOut(Map.of("old/a/x", FILE));
+    writeFile("old/b/new", "local");
+    repository.replaceFiles(Map.of("moved/a/x", FILE));
+
+    assertThat(update(true).conflictPaths()).isEqualTo(toPaths("old/b/new"));
+  }
+
+  @Test
+  void ignoredFileDoesNotHideTheMoveOfItsDirectory() throws IOException {
+    checkOut(Map.of("old/a/x", FILE, ".gitignore", "file:*.o\n"));
+    moveFile("old/a/x", "moved/a/x");
+    writeFile("old/a/x.o", "output");
+    repository.replaceFiles(
+        Map.of("old/a/x", FILE, "old/new", "file:main", ".gitignore", "file:*.o\n"));
+
+    assertThat(update(true).conflictPaths()).isEqualTo(toPaths("old/new"));
+  }
+
+  @Test
+  void mainsChangeOfASubmoduleConflictsOnlyWithItsRemoval() throws IOException {
+    checkOut(Map.of("kept", "submodule:", "removed", "submodule:"));
+    deleteFile("removed");
+    var submodule = new TreeValue.Submodule(new GitCommitId("2".repeat(40)));
+    repository.landFiles(
+        FileEdit.of(RepositoryPath.of("kept"), submodule, null),
+        FileEdit.of(RepositoryPath.of("removed"), submodule, null));
+
+    assertThatThrownBy(() -> update(false)).hasMessageContaining("conflict");
+    assertThat(update(true).conflictPaths()).isEqualTo(toPaths("removed"));
   }
 
   @Test

@@ -3,12 +3,14 @@ package dev.piton.workspace;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.piton.api.FileEdit;
 import dev.piton.api.Revision;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.testing.InMemoryRepository;
 import dev.piton.workspace.commit.CommitRequest;
+import dev.piton.workspace.commit.Drafts;
 import dev.piton.workspace.commit.WorkspaceLander;
 import dev.piton.workspace.files.SystemCalls;
 import dev.piton.workspace.update.UpdateRequest;
@@ -23,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class UpdateTest extends WorkspaceFixture {
   @Test
@@ -53,6 +56,35 @@ class UpdateTest extends WorkspaceFixture {
                 "file:new",
                 "added",
                 "file:3"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void updateFromALostBaseKeepsTheWholeChangeOfTheWorkspace(boolean isLanded) throws IOException {
+    Map<String, String> files =
+        Map.of(".gitignore", "file:*.jar\n", "old", "file:1", "key", "file:2");
+    checkOut(files);
+    moveFile("old", "new");
+    writeFile("lib.jar", "3");
+    forcePath("lib.jar");
+    runCommand(workspace -> Drafts.commitChanges(workspace, createCommit("Rename")));
+    deleteFile("key");
+    runCommand(workspace -> Drafts.commitChanges(workspace, createCommit("Delete")));
+    if (isLanded) {
+      land(createCommit("Land"));
+    }
+    TestRepository restored = new TestRepository();
+    restored.replaceFiles(files);
+    restored.landFiles(FileEdit.writeText("later", "4"));
+
+    try (Workspace workspace = Workspace.open(getRoot(), () -> restored, SystemCalls.getNative())) {
+      assertThat(workspace.updateFromLostBase(Revision.main(), true).conflictPaths())
+          .containsExactlyInAnyOrderElementsOf(toPaths("key", "lib.jar", "new", "old"));
+      WorkspaceLander.landChanges(workspace, createResolution());
+    }
+
+    assertThat(restored.readFiles(restored.readMain().changeset()))
+        .containsOnlyKeys(".gitignore", "later", "lib.jar", "new");
   }
 
   @Test

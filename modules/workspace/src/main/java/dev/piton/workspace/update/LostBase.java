@@ -15,10 +15,12 @@ import dev.piton.workspace.state.FileVersion;
 import dev.piton.workspace.state.IndexEntry;
 import dev.piton.workspace.state.IndexReader;
 import dev.piton.workspace.state.LockedWorkspace;
+import dev.piton.workspace.state.PathMarks;
 import dev.piton.workspace.state.WorkspaceState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -26,10 +28,15 @@ import org.jspecify.annotations.Nullable;
  * The files that differ between a target and a base that the server has lost, as after a restore.
  * Only the index still describes that base, so nothing can be merged.
  *
- * @param replaceablePaths those that have no local edit, and whose content the server has
+ * @param replaceablePaths those that the user has neither edited nor committed, and whose content
+ *     the server has
  * @param keptPaths the others, of which the workspace may have the only copy
+ * @param untrackedPaths those of {@code keptPaths} that are on disk, and that the target lacks
  */
-public record LostBase(List<RepositoryPath> replaceablePaths, List<RepositoryPath> keptPaths) {
+public record LostBase(
+    List<RepositoryPath> replaceablePaths,
+    List<RepositoryPath> keptPaths,
+    List<RepositoryPath> untrackedPaths) {
   /** Returns whether {@code failure} is due to the loss of {@code base}. */
   public static boolean isCause(PitonException failure, Repository repository, ChangesetId base) {
     return failure.getCode() == ErrorCode.NOT_FOUND
@@ -53,20 +60,27 @@ public record LostBase(List<RepositoryPath> replaceablePaths, List<RepositoryPat
         "checked-out files count", targetFiles.size(), Updater.MAX_CHANGED_FILE_COUNT);
     Map<RepositoryPath, @Nullable FileVersion> versions = new TreeMap<>();
     targetFiles.forEach(file -> versions.put(file.path(), FileVersion.ofNullable(file.newValue())));
-    LostBase result = new LostBase(new ArrayList<>(), new ArrayList<>());
+    LostBase result = new LostBase(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    Set<RepositoryPath> committedPaths = Set.copyOf(PathMarks.COMMITTED.readPaths(workspace));
     try (IndexReader index = workspace.openIndex(state, () -> repository);
         LocalFiles files = new LocalFiles(workspace.getRoot())) {
       for (IndexEntry entry; (entry = index.readEntry()) != null; ) {
         FileVersion version = entry.version();
-        if (!version.equals(versions.remove(entry.path()))) {
+        FileVersion targetVersion = versions.remove(entry.path());
+        if (!version.equals(targetVersion)) {
           boolean isReplaceable =
-              files.matchesEntry(entry, workspace.getExecutableBit())
+              !committedPaths.contains(entry.path())
+                  && files.matchesEntry(entry, workspace.getExecutableBit())
                   && Lookups.isFound(() -> repository.findBlob(version.blob()));
           (isReplaceable ? result.replaceablePaths : result.keptPaths).add(entry.path());
+          if (!isReplaceable && targetVersion == null && files.hasFile(entry.path())) {
+            result.untrackedPaths.add(entry.path());
+          }
         }
       }
       for (RepositoryPath path : versions.keySet()) {
-        (files.hasPath(path) ? result.keptPaths : result.replaceablePaths).add(path);
+        boolean isKept = committedPaths.contains(path) || files.hasPath(path);
+        (isKept ? result.keptPaths : result.replaceablePaths).add(path);
       }
     }
     return result;

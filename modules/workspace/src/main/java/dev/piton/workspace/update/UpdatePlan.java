@@ -1,7 +1,9 @@
 package dev.piton.workspace.update;
 
+import dev.piton.api.Repository;
 import dev.piton.merge.MergedFile;
 import dev.piton.merge.PathValues;
+import dev.piton.model.PathSelection;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeDiff.Difference;
 import dev.piton.model.TreeValue;
@@ -25,6 +27,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,36 +82,52 @@ final class UpdatePlan {
    * Returns whether a local change can affect the result: it is at a differing path, or one side
    * removed a directory in which the other has new files.
    */
-  boolean needsMerge(Supplier<PathValues> oldBase, Supplier<PathValues> newBase) {
+  boolean needsMerge(
+      Repository repository,
+      PathSelection selection,
+      Supplier<PathValues> oldBase,
+      Supplier<PathValues> newBase) {
     if (!unexpectedFiles.isEmpty() || !conflictPaths.isEmpty()) {
       return true;
     }
-    Set<RepositoryPath> missingDirectories = new HashSet<>();
-    Set<RepositoryPath> reducedDirectories = new TreeSet<>();
+    Set<RepositoryPath> reducedDirectories =
+        collectAncestors(outgoing.keySet().stream().filter(path -> !incoming.containsKey(path)));
+    // A directory with an outgoing file has a tracked file on disk.
+    Set<RepositoryPath> extendedDirectories = collectAncestors(incoming.keySet().stream());
+    extendedDirectories.removeAll(collectAncestors(outgoing.keySet().stream()));
     try (DirectoryCursor cursor = new DirectoryCursor(root)) {
-      for (RepositoryPath path : incoming.keySet()) {
-        if (cursor.findParent(path) == null) {
-          missingDirectories.add(
-              cursor.getPath().resolve(path.getComponentBelow(cursor.getPath())));
-        }
-      }
-      outgoing.keySet().stream()
-          .filter(path -> !incoming.containsKey(path) && !path.getParent().isRoot())
-          .forEach(path -> reducedDirectories.add(path.getParent()));
       reducedDirectories.removeIf(path -> !isObstructed(cursor, path));
+      return hasRemovedDirectory(newBase, reducedDirectories)
+          || (!extendedDirectories.isEmpty()
+              && SampleFiles.findFiles(repository, oldBase.get(), extendedDirectories).stream()
+                  .filter(selection::contains)
+                  .anyMatch(path -> isMissing(cursor, path)));
     }
-    return hasDirectory(oldBase, missingDirectories, true)
-        || hasDirectory(newBase, reducedDirectories, false);
   }
 
-  private static boolean hasDirectory(
-      Supplier<PathValues> tree, Set<RepositoryPath> paths, boolean isPresent) {
+  private static Set<RepositoryPath> collectAncestors(Stream<RepositoryPath> paths) {
+    Set<RepositoryPath> ancestors = new TreeSet<>();
+    paths.forEach(path -> {
+      RepositoryPath ancestor = path.getParent();
+      while (!ancestor.isRoot() && ancestors.add(ancestor)) {
+        ancestor = ancestor.getParent();
+      }
+    });
+    return ancestors;
+  }
+
+  private static boolean isMissing(DirectoryCursor cursor, RepositoryPath path) {
+    Directory parent = cursor.findParent(path);
+    return parent == null || parent.findStatus(path.getName()) == null;
+  }
+
+  private static boolean hasRemovedDirectory(Supplier<PathValues> tree, Set<RepositoryPath> paths) {
     if (paths.isEmpty()) {
       return false;
     }
     PathValues values = tree.get();
     values.loadPaths(paths);
-    return paths.stream().anyMatch(path -> (values.getDirectory(path) != null) == isPresent);
+    return paths.stream().anyMatch(path -> values.getDirectory(path) == null);
   }
 
   private void planPath(DirectoryCursor cursor, RepositoryPath path) {
@@ -134,7 +153,11 @@ final class UpdatePlan {
       return;
     } else {
       FileVersion oldVersion = FileVersion.ofNullable(difference.oldValue());
-      if (Objects.equals(oldVersion, result)) {
+      // Submodules have one version, but main's new commit conflicts with a local removal.
+      boolean isSubmoduleChange =
+          difference.oldValue() instanceof TreeValue.Submodule old
+              && !old.equals(difference.newValue());
+      if (Objects.equals(oldVersion, result) && !isSubmoduleChange) {
         return;
       }
       local = findLocalVersion(cursor, path, oldVersion != null ? oldVersion : result, oldVersion);

@@ -38,6 +38,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -97,6 +98,8 @@ public final class Updater {
         LocalMerge merge = new LocalMerge(workspace, state, repository, transaction.getStaging())) {
       UpdatePlan plan = createPlan(workspace, request, differences, LocalMerge.Result.EMPTY);
       if (plan.needsMerge(
+          repository,
+          PathSelection.of(state.paths()),
           merge::getBase,
           () -> new PathValues(repository, repository.readChangeset(target).root()))) {
         LocalMerge.Result result =
@@ -150,7 +153,17 @@ public final class Updater {
           applyMoves(PathMarks.readConflictPaths(workspace, state), moves);
       conflictPaths.addAll(plan.conflictPaths);
       markUntrackedConflicts(workspace, repository, target, plan, conflictPaths);
+      List<RepositoryPath> committedPaths =
+          differences.stream()
+              .map(TreeDiff.Difference::path)
+              .filter(request.isCommitted())
+              .toList();
+      PathMarks.COMMITTED.addPaths(workspace, committedPaths);
       commitPlan(transaction, plan);
+      if (!state.base().isDraft()) {
+        PathMarks.COMMITTED.removePaths(
+            workspace, Predicate.not(Set.copyOf(committedPaths)::contains));
+      }
       return new UpdateResult(
           base, differences.size(), List.copyOf(plan.mergedPaths), List.copyOf(plan.conflictPaths));
     }
