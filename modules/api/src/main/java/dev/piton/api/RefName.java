@@ -2,10 +2,12 @@ package dev.piton.api;
 
 import dev.piton.model.Decoder;
 import dev.piton.model.Encoder;
+import dev.piton.model.ErrorCode;
 import dev.piton.model.Limits;
 import dev.piton.model.PitonException;
 import dev.piton.model.Utf8;
 import java.util.Locale;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,10 @@ public record RefName(Kind kind, String name) implements Comparable<RefName> {
   private static final Pattern INVALID_NAME =
       Pattern.compile(
           "[\\p{Cc} ~^:?*\\[\\\\]|\\.\\.|@\\{|//|^[/-]|(?:^|/)\\.|\\.lock(?:/|\\z)|[/.]\\z|^(?:@|HEAD)?\\z");
+
+  /** Git resolves a short name X by trying refs/X, refs/tags/X, refs/heads/X and refs/remotes/X. */
+  private static final Pattern SHADOWING_NAME =
+      Pattern.compile("(?s)(?:refs|heads|tags|remotes|origin|HEAD)/.*|main|origin");
 
   /** The order is that of the prefixes in Git. */
   public enum Kind {
@@ -56,7 +62,7 @@ public record RefName(Kind kind, String name) implements Comparable<RefName> {
           "%s=%s is not a name that git check-ref-format accepts"
               .formatted(kind.getWireName(), PitonException.quoteValue(name)));
     }
-    if (kind == Kind.BRANCH && (name.equals("main") || name.startsWith("main/"))) {
+    if (kind == Kind.BRANCH && collidesWithMain(name)) {
       throw PitonException.invalidRequest(
           "branch=" + PitonException.quoteValue(name) + " collides with main");
     }
@@ -82,6 +88,38 @@ public record RefName(Kind kind, String name) implements Comparable<RefName> {
         .map(kind -> new RefName(kind, gitName.substring(kind.gitPrefix.length())))
         .findFirst()
         .orElse(null);
+  }
+
+  /**
+   * Returns whether Git could resolve this name in place of another ref, or could not store it
+   * beside {@code origin/HEAD}. Such a ref cannot be created, and Git does not see an existing one.
+   */
+  public boolean isReserved() {
+    return SHADOWING_NAME.matcher(name).matches();
+  }
+
+  /** Throws if this name is reserved, or if {@code isExisting} finds it in the other kind. */
+  public void checkUnambiguous(Predicate<RefName> isExisting) {
+    if (isReserved()) {
+      throw PitonException.invalidRequest(
+          describe()
+              + " is reserved, since Git could take it for another ref: avoid main, origin, and the"
+              + " prefixes refs/, heads/, tags/, remotes/, origin/ and HEAD/");
+    }
+    RefName other = findCounterpart();
+    if (other != null && isExisting.test(other)) {
+      throw new PitonException(
+          ErrorCode.CONFLICT, "Git cannot tell %s from %s".formatted(describe(), other.describe()));
+    }
+  }
+
+  /** Returns the ref of the other kind with this name, or null if there can be none. */
+  private @Nullable RefName findCounterpart() {
+    return kind == Kind.BRANCH ? ofTag(name) : collidesWithMain(name) ? null : ofBranch(name);
+  }
+
+  private static boolean collidesWithMain(String branch) {
+    return branch.equals("main") || branch.startsWith("main/");
   }
 
   public String toGitName() {

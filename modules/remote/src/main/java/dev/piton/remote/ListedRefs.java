@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.Future;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -53,18 +54,19 @@ final class ListedRefs {
    */
   Future<List<Ref>> startRead(List<String> prefixes, @Nullable Long version) {
     List<String> kinds = selectKinds(prefixes);
+    // Whether a tag is shown depends on the branches.
+    String prefix =
+        kinds.contains(RefName.Kind.TAG.getGitPrefix()) ? "" : RefName.Kind.BRANCH.getGitPrefix();
     return kinds.isEmpty()
         ? CompletableFuture.completedFuture(List.of())
         : CompletableFuture.supplyAsync(
-            () ->
-                RefService.listRefs(repository, kinds.size() == 1 ? kinds.getFirst() : "", version),
-            Thread::startVirtualThread);
+            () -> RefService.listRefs(repository, prefix, version), Thread::startVirtualThread);
   }
 
   /** Returns those of {@code read} that {@code prefixes} select, with their Git ids. */
   List<Namespace.Ref> finishRead(Future<List<Ref>> read, List<String> prefixes) {
     List<Ref> refs =
-        RequestContext.getCurrent().awaitWhileIdle(read, "a read of the refs").stream()
+        selectVisible(RequestContext.getCurrent().awaitWhileIdle(read, "a read of the refs"))
             .filter(ref -> Namespace.isListed(ref.name().toGitName(), prefixes))
             .toList();
     RequestContext.getCurrent().holdMemory((long) REF_HEAP_BYTES * refs.size());
@@ -87,6 +89,20 @@ final class ListedRefs {
       }
     }
     return listed;
+  }
+
+  /** Omits the names that would shadow another ref. Release 0.7.0 accepted them, permanently. */
+  private static Stream<Ref> selectVisible(List<Ref> refs) {
+    Set<String> branchNames =
+        refs.stream()
+            .map(Ref::name)
+            .filter(name -> name.kind() == RefName.Kind.BRANCH)
+            .map(RefName::name)
+            .collect(Collectors.toSet());
+    return refs.stream()
+        .filter(ref -> !ref.name().isReserved())
+        .filter(ref ->
+            ref.name().kind() == RefName.Kind.BRANCH || !branchNames.contains(ref.name().name()));
   }
 
   List<Namespace.Ref> listAllRefs() {

@@ -221,12 +221,30 @@ class BranchTest extends ClusterTestBase {
   }
 
   @Test
+  void refusesNamesThatWouldShadowAnotherRef() {
+    for (String name :
+        List.of("HEAD/x", "origin", "origin/main", "refs/for/main", "heads/main", "tags/v1")) {
+      assertFailsWith(ErrorCode.INVALID_REQUEST, () -> createRef(RefName.ofTag(name), fork));
+      assertFailsWith(ErrorCode.INVALID_REQUEST, () -> createRef(RefName.ofBranch(name), fork));
+    }
+    assertFailsWith(ErrorCode.INVALID_REQUEST, () -> createRef(RefName.ofTag("main"), fork));
+
+    for (String name : List.of("main/1.0", "mainline", "original", "v1/main")) {
+      assertThat(createRef(RefName.ofTag(name), fork).changeset()).isEqualTo(fork);
+    }
+  }
+
+  @Test
   void refusesNamesThatGitCouldNotHoldTogether() {
     createRef(RefName.ofTag("v/1"), fork);
-    createRef(RefName.ofTag(BRANCH), fork);
 
     for (RefName name :
-        List.of(RefName.ofTag("v"), RefName.ofTag("v/1/rc"), RefName.ofBranch(BRANCH + "/x"))) {
+        List.of(
+            RefName.ofTag(BRANCH),
+            RefName.ofBranch("v/1"),
+            RefName.ofTag("v"),
+            RefName.ofTag("v/1/rc"),
+            RefName.ofBranch(BRANCH + "/x"))) {
       assertFailsWith(ErrorCode.CONFLICT, () -> createRef(name, fork));
     }
     ChangesetId draft = store.createDraft(ADMIN, createChange(fork, writeText("b", "1")));

@@ -132,6 +132,8 @@ final class BranchWriter {
       // An existing ref and an obstacle are permanent, so stale state may report them.
       Ref ref = findCreated(creation);
       if (ref == null) {
+        // The leader checks this, since the effect of the entry is that of release 0.7.0.
+        creation.name().checkUnambiguous(name -> storage.getRefs().findRef(name) != null);
         LogClient.awaitApplied(
             logClient.proposeEntry(new CreateRefCommand(creation), null), LogClient.COMMIT_TIMEOUT);
         ref = requireNonNull(findCreated(creation));
