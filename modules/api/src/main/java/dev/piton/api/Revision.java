@@ -259,18 +259,6 @@ public sealed interface Revision {
     return branch != null ? new Branch(branch, id) : new Id(id);
   }
 
-  /**
-   * Returns this with {@code id} for each use of {@code resolved}, so that a request reads a tip
-   * once.
-   */
-  default Revision substituteId(Revision resolved, ChangesetId id) {
-    return equals(resolved)
-        ? new Id(id)
-        : this instanceof Ancestor ancestor
-            ? new Ancestor(ancestor.base().substituteId(resolved, id), ancestor.distance())
-            : this;
-  }
-
   /** Resolves this once, for a request that may be repeated. */
   default Revision pinIn(Repository repository) {
     return pinTo(resolveId(repository));

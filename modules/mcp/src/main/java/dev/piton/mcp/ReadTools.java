@@ -7,6 +7,7 @@ import dev.piton.api.Blobs;
 import dev.piton.api.PrefetchedTrees;
 import dev.piton.api.Repository;
 import dev.piton.api.Revision;
+import dev.piton.api.RevisionPair;
 import dev.piton.api.query.BlameResult;
 import dev.piton.api.query.LogOptions;
 import dev.piton.client.PitonClient;
@@ -112,10 +113,15 @@ record ReadTools(PitonClient client) {
   }
 
   Object readDiff(Arguments arguments) {
-    ChangesetId to = arguments.getRevision("rev").resolveId(client);
+    boolean hasFrom = arguments.findText("from") != null;
+    RevisionPair pair =
+        new RevisionPair(
+                arguments.getRevision(hasFrom ? "from" : "rev"), arguments.getRevision("rev"))
+            .pinSharedTip(client);
+    ChangesetId to = pair.to().resolveId(client);
     ChangesetId from =
-        arguments.findText("from") != null
-            ? arguments.getRevision("from").resolveId(client)
+        hasFrom
+            ? pair.from().resolveId(client)
             : requireNonNullElse(client.readChangeset(to).parent(), to);
     return new Patch(
         from,

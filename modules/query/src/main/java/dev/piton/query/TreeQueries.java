@@ -6,6 +6,7 @@ import dev.piton.api.MainRequest;
 import dev.piton.api.PrefetchedTrees;
 import dev.piton.api.Repository;
 import dev.piton.api.Revision;
+import dev.piton.api.RevisionPair;
 import dev.piton.api.query.DiffPage;
 import dev.piton.api.query.ListPage;
 import dev.piton.api.query.PageRequest;
@@ -75,11 +76,14 @@ final class TreeQueries {
       boolean findsRenames,
       PageRequest page) {
     Cursor<DiffPosition> cursor = diffCursors.decodeCursor(page);
-    Snapshot newSnapshot = resolveSnapshot(to, cursor, paths);
-    Snapshot oldSnapshot =
-        cursor != null
-            ? Snapshot.readSnapshot(repository, cursor.position().from)
-            : resolveOldSide(from, to, newSnapshot);
+    Snapshots sides =
+        cursor == null
+            ? resolveSides(from, to, paths)
+            : new Snapshots(
+                Snapshot.readSnapshot(repository, cursor.position().from),
+                Snapshot.readSnapshot(repository, cursor.changeset()));
+    Snapshot oldSnapshot = sides.oldSide();
+    Snapshot newSnapshot = sides.newSide();
     RepositoryPath after = cursor == null ? RepositoryPath.ROOT : cursor.position().after;
     TreeScanner.Page differences =
         TreeScanner.compareRevisions(repository, oldSnapshot, newSnapshot, paths, after)
@@ -107,8 +111,9 @@ final class TreeQueries {
       PatchOptions options,
       OutputStream output)
       throws IOException {
-    Snapshot newSnapshot = resolveSnapshot(to, null, paths);
-    Snapshot oldSnapshot = resolveOldSide(from, to, newSnapshot);
+    Snapshots sides = resolveSides(from, to, paths);
+    Snapshot oldSnapshot = sides.oldSide();
+    Snapshot newSnapshot = sides.newSide();
     RedactedFiles.checkDifferences(repository, oldSnapshot, newSnapshot, paths);
     PatchWriter.writePatch(
         repository,
@@ -149,12 +154,15 @@ final class TreeQueries {
             repository, revision, MainRequest.of(MainRequest.Kind.ENTRIES, paths));
   }
 
-  /** A request resolves main once. */
-  private Snapshot resolveOldSide(Revision from, Revision to, Snapshot newSnapshot) {
-    return from.equals(to)
-        ? newSnapshot
-        : Snapshot.resolveRevision(repository, from.substituteId(to, newSnapshot.changeset()));
+  private Snapshots resolveSides(Revision from, Revision to, List<RepositoryPath> paths) {
+    MainRequest request = MainRequest.of(MainRequest.Kind.ENTRIES, paths);
+    RevisionPair pair =
+        new RevisionPair(from, to).pinSharedTip(tip -> tip.resolveId(repository, request));
+    Snapshot newSide = Snapshot.resolveRevision(repository, pair.to(), request);
+    return new Snapshots(Snapshot.resolveRevision(repository, pair.from()), newSide);
   }
+
+  private record Snapshots(Snapshot oldSide, Snapshot newSide) {}
 
   private static DiffPage.File toDiffFile(FilePair difference) {
     if (difference.isRename()) {

@@ -29,6 +29,7 @@ import dev.piton.testing.InMemoryRepository;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class RepositoryQueriesTest {
@@ -36,6 +37,36 @@ class RepositoryQueriesTest {
 
   private final InMemoryRepository repository = new InMemoryRepository();
   private final Queries queries = new RepositoryQueries(repository, "epoch-1");
+
+  @Test
+  void diffReadsAMovingTipOnce() {
+    InMemoryRepository moving =
+        new InMemoryRepository() {
+          private boolean isLanding;
+
+          @Override
+          public Tip readMain() {
+            if (!isLanding) {
+              isLanding = true;
+              landFiles(writeText("file" + super.readMain().sequence(), ""));
+              isLanding = false;
+            }
+            return super.readMain();
+          }
+        };
+    IntStream.range(0, 3).forEach(_ -> moving.readMain());
+    Queries movingQueries = new RepositoryQueries(moving, "epoch-1");
+
+    for (String range : List.of("main~2 main~1", "main main~1", "main~1 main")) {
+      List<Revision> ends = Stream.of(range.split(" ")).map(Revision::parse).toList();
+      assertThat(
+              movingQueries
+                  .diffFiles(ends.getFirst(), ends.getLast(), List.of(), false, PageRequest.FIRST)
+                  .files())
+          .as(range)
+          .hasSize(1);
+    }
+  }
 
   @Test
   void listsEntriesFilesAndASingleFile() {

@@ -2,6 +2,7 @@ package dev.piton.cli.read;
 
 import dev.piton.api.Repository;
 import dev.piton.api.Revision;
+import dev.piton.api.RevisionPair;
 import dev.piton.cli.framework.CommandException;
 import dev.piton.cli.framework.ExitCode;
 import dev.piton.cli.framework.Invocation;
@@ -55,8 +56,11 @@ public record RevisionParameters(List<Revision> revisions, boolean isRange, List
         break;
       }
       if (isRange) {
-        ChangesetId to = invocation.pinRevision(second).resolveId(invocation.getRepository());
-        Revision from = invocation.pinRevision(first.substituteId(second, to));
+        RevisionPair pair =
+            new RevisionPair(invocation.pinRevision(first), invocation.pinRevision(second))
+                .pinSharedTip(invocation.getRepository());
+        ChangesetId to = pair.to().resolveId(invocation.getRepository());
+        Revision from = pair.from();
         if (range.group(2).length() == 3) {
           if (!command.name().equals("diff")) {
             throw new CommandException(

@@ -3,6 +3,7 @@ package dev.piton.cli.workspace;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.piton.api.Revision;
+import dev.piton.api.RevisionPair;
 import dev.piton.api.query.DiffPage;
 import dev.piton.api.query.PatchOptions;
 import dev.piton.cli.framework.CommandException;
@@ -120,11 +121,12 @@ public final class DiffCommand implements Subcommand {
   private void diffPinned(
       Invocation invocation, Revision oldSide, Revision newSide, List<RepositoryPath> paths)
       throws IOException {
-    Revision oldRevision = invocation.pinRevision(oldSide);
-    Revision newRevision = invocation.pinRevision(newSide);
+    RevisionPair pair =
+        new RevisionPair(invocation.pinRevision(oldSide), invocation.pinRevision(newSide))
+            .pinSharedTip(invocation.getRepository());
     ScopedValue.where(Interruptions.STEP_LISTENER, invocation.getStdout()::reportProgressIfDue)
         .call(() -> {
-          diffRevisions(invocation, oldRevision, newRevision, paths);
+          diffRevisions(invocation, pair.from(), pair.to(), paths);
           return true;
         });
   }
@@ -159,9 +161,7 @@ public final class DiffCommand implements Subcommand {
       Revision newId =
           format.needsContent() ? newRevision.pinIn(invocation.getRepository()) : newRevision;
       Revision oldId =
-          newId instanceof Revision.Id(ChangesetId id)
-              ? oldRevision.substituteId(newRevision, id)
-              : oldRevision;
+          format.needsContent() ? oldRevision.pinIn(invocation.getRepository()) : oldRevision;
       format.printChanges(
           invocation.getStdout(),
           (lineCount, output) ->

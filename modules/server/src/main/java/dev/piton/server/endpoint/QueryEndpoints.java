@@ -6,6 +6,7 @@ import static dev.piton.server.admission.RequestClass.READ;
 
 import dev.piton.api.Repository;
 import dev.piton.api.Revision;
+import dev.piton.api.RevisionPair;
 import dev.piton.api.query.FileSelection;
 import dev.piton.api.query.GrepQuery;
 import dev.piton.api.query.LogOptions;
@@ -171,11 +172,11 @@ public final class QueryEndpoints {
             : query.getNumber("context");
     PatchOptions options =
         new PatchOptions(query.getFlag("renames"), (int) Math.min(contextCount, Integer.MAX_VALUE));
-    ChangesetId toId = to.resolveId(repository);
+    RevisionPair pair = new RevisionPair(from, to).pinSharedTip(repository);
+    ChangesetId toId = pair.to().resolveId(repository);
     exchange.setRevisionHeaders(toId, repository.readChangeset(toId).sequence());
     Revision pinnedTo = new Revision.Id(toId);
-    queries.writePatch(
-        from.substituteId(to, toId), pinnedTo, paths, options, exchange.openResponse("text/plain"));
+    queries.writePatch(pair.from(), pinnedTo, paths, options, exchange.openResponse("text/plain"));
   }
 
   static PageRequest getPage(QueryParameters query, int defaultLimit) {
