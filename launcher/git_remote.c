@@ -108,13 +108,13 @@ static void relay_request(const char *method, const char *suffix, const struct b
 }
 
 /* Reads pkt-lines through a flush packet. Returns false if Git has no further request. */
-static bool read_request(struct buffer *body) {
+static bool read_request(struct buffer *body, size_t max_size) {
   body->size = 0;
   for (char digits[5] = ""; fread(digits, 1, 4, stdin) == 4;) {
     append_bytes(body, digits, 4);
     size_t length = strtoul(digits, NULL, 16);
     if (length == 0) return body->size > 4;
-    if (length > 0xffff || body->size > MAX_REQUEST_BYTES) fail("Git's request exceeds %d bytes", MAX_REQUEST_BYTES);
+    if (length > 0xffff || body->size > max_size) fail("Git's request exceeds %zu bytes", max_size);
     if (length > 4) body->size += fread(reserve_bytes(body, length), 1, length - 4, stdin);
   }
   return false;
@@ -124,19 +124,38 @@ static bool read_request(struct buffer *body) {
 static void relay_fetch(void) {
   struct buffer body = {0};
   relay_request("GET", "info/refs?service=git-upload-pack", &body, 0);
-  while (read_request(&body)) relay_request("POST", "git-upload-pack", &body, 0);
+  while (read_request(&body, MAX_REQUEST_BYTES)) relay_request("POST", "git-upload-pack", &body, 0);
 }
 
-/* Git closes its output after the pack, and then reads the report. */
+/* Returns whether a command "OLD NEW REF" in the pkt-lines of commands has a nonzero new id. */
+static bool needs_pack(const struct buffer *commands) {
+  enum { ID_LENGTH = 40 };
+  static const char ZERO_ID[] = " 0000000000000000000000000000000000000000 ";
+  for (size_t offset = 0; offset + 4 <= commands->size;) {
+    char digits[5] = "";
+    memcpy(digits, commands->bytes + offset, 4);
+    size_t length = strtoul(digits, NULL, 16);
+    if (length <= 4 || offset + length > commands->size) break;
+    const char *line = commands->bytes + offset + 4;
+    /* A line "shallow ID" is shorter than a command. */
+    if (length - 4 > ID_LENGTH + strlen(ZERO_ID) && memcmp(line + ID_LENGTH, ZERO_ID, strlen(ZERO_ID)) != 0) return true;
+    offset += length;
+  }
+  return false;
+}
+
+/* Git closes its output after the pack, and then reads the report. Deletions alone have no pack. */
 static void relay_push(void) {
   enum { READ_BYTES = 256 << 10 };
   struct buffer body = {0};
   relay_request("GET", "info/refs?service=git-receive-pack", &body, strlen(SERVICE_HEADER));
-  for (size_t size; (size = fread(reserve_bytes(&body, READ_BYTES), 1, READ_BYTES, stdin)) > 0;) {
+  if (!read_request(&body, MAX_PUSH_BYTES)) return;
+  bool has_pack = needs_pack(&body);
+  for (size_t size; has_pack && (size = fread(reserve_bytes(&body, READ_BYTES), 1, READ_BYTES, stdin)) > 0;) {
     body.size += size;
     if (body.size > MAX_PUSH_BYTES) fail("the push exceeds %d bytes; try git -c push.negotiate=true", MAX_PUSH_BYTES);
   }
-  if (body.size > strlen("0000")) relay_request("POST", "git-receive-pack", &body, 0);
+  relay_request("POST", "git-receive-pack", &body, 0);
 }
 
 static int serve_commands(void) {

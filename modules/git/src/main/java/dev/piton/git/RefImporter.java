@@ -108,7 +108,7 @@ final class RefImporter {
     for (Map.Entry<String, ObjectId> tag : tags.entrySet()) {
       if (!runForTag(
           () -> {
-            RefName name = RefName.ofTag(tag.getKey());
+            RefName name = createName(RefName.Kind.TAG, tag.getKey());
             importTag(name, tag.getValue(), refs.get(name));
           })) {
         omissions.addCount(Omission.TAGS, 1);
@@ -148,7 +148,7 @@ final class RefImporter {
     Map<ObjectId, Integer> lengths = new LinkedHashMap<>();
     for (Map.Entry<String, ObjectId> tag : tags.entrySet()) {
       runForTag(() -> {
-        if (!existingNames.contains(RefName.ofTag(tag.getKey()))) {
+        if (!existingNames.contains(createName(RefName.Kind.TAG, tag.getKey()))) {
           ObjectId commit = getTarget(tag.getValue(), readAnnotation(tag.getValue()));
           lengths.put(commit, listNewCommits(commit).commits().size());
         }
@@ -179,7 +179,19 @@ final class RefImporter {
 
   /** A remote-tracking branch is imported without the name of its remote. */
   static RefName toBranchName(GitSource.Branch branch) {
-    return RefName.ofBranch(branch.refName().replaceFirst("^refs/(?:remotes/[^/]+|[^/]+)/", ""));
+    return createName(
+        RefName.Kind.BRANCH, branch.refName().replaceFirst("^refs/(?:remotes/[^/]+|[^/]+)/", ""));
+  }
+
+  /**
+   * JGit replaces the bytes that are not UTF-8, and the result would be another, permanent name.
+   */
+  private static RefName createName(RefName.Kind kind, String decodedName) {
+    RefName name = new RefName(kind, decodedName);
+    if (decodedName.contains("\ufffd")) {
+      throw PitonException.invalidRequest(name.describe() + " is not UTF-8");
+    }
+    return name;
   }
 
   private void importTag(RefName name, ObjectId id, @Nullable Ref existing) throws IOException {
@@ -191,17 +203,25 @@ final class RefImporter {
     byte[] annotation = readAnnotation(id);
     ObjectId commit = getTarget(id, annotation);
     if (existing != null) {
-      if (!commit.equals(findCommit(readChangeset(existing.changeset())))) {
+      Changeset tagged = readChangeset(existing.changeset());
+      // An equal annotation has returned above.
+      if (!commit.equals(findCommit(tagged))
+          || existing.annotation() != null
+          || (annotation.length > 0 && isOriginal(tagged))) {
         throw new PitonException(ErrorCode.CONFLICT, name.describe() + " has moved");
       }
       return;
     }
     ChangesetId changeset = importCommit(commit);
-    Long sequence = readChangeset(changeset).sequence();
-    // Git clients get a later commit under another id than its annotation names.
-    boolean isOriginal = sequence == null || sequence <= originalSequence;
+    boolean isOriginal = isOriginal(readChangeset(changeset));
     createRef(new RefService.Creation(name, changeset, isOriginal ? annotation : new byte[0]));
     omissions.addCount(Omission.TAG_ANNOTATIONS, isOriginal || annotation.length == 0 ? 0 : 1);
+  }
+
+  /** Git clients get a later commit under another id than its annotation names. */
+  private boolean isOriginal(Changeset changeset) {
+    Long sequence = changeset.sequence();
+    return sequence == null || sequence <= originalSequence;
   }
 
   private void createRef(RefService.Creation creation) throws IOException {
@@ -276,9 +296,6 @@ final class RefImporter {
       last = findCommit(header.changeset());
       if (last != null) {
         changesets.put(last, Optional.of(header.id()));
-      }
-      if (tip.equals(last)) {
-        return;
       }
     }
     List<ObjectId> commits = new ArrayList<>();

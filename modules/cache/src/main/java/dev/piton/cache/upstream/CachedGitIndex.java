@@ -10,7 +10,6 @@ import dev.piton.model.PitonException;
 import dev.piton.model.TreeId;
 import dev.piton.model.git.GitId;
 import dev.piton.model.git.GitIdList;
-import dev.piton.query.read.OptionalLookups;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.LongStream;
@@ -22,7 +21,7 @@ public final class CachedGitIndex implements GitIndex {
   private static final int LIST_HEAP_BYTES = 200;
 
   private final Upstream upstream;
-  private final OptionalLookups mainLookups = new OptionalLookups("a commit's changeset on main");
+
   private final BatchResultCache<ChangesetId, GitObject> commitsByChangeset;
   private final BatchResultCache<ChangesetId, GitId> commitIds;
   private final BatchResultCache<Long, GitObject> commitsBySequence;
@@ -106,10 +105,8 @@ public final class CachedGitIndex implements GitIndex {
     if (!commit.isImportedOffMain(repository)) {
       return cached;
     }
-    return mainLookups
-        .startLookup(() -> resolveOnMain(repository, id, cached))
-        .get()
-        .orElse(cached);
+    // Main may have imported the commit since, which only a store knows.
+    return resolveOnMain(repository, id, cached);
   }
 
   private static ChangesetId resolveOnMain(Repository repository, GitId id, ChangesetId fallback) {

@@ -26,6 +26,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
@@ -147,9 +148,11 @@ final class LogFilter {
     return stack.getBasePosition() + stack.drafts().size();
   }
 
+  /** As in Git, a pattern matches within one line. */
   private static boolean matchesAny(List<Pattern> patterns, String text) {
     return patterns.isEmpty()
-        || patterns.stream().anyMatch(pattern -> pattern.matcher(text).find());
+        || Arrays.stream(text.split("\n"))
+            .anyMatch(line -> patterns.stream().anyMatch(pattern -> pattern.matcher(line).find()));
   }
 
   /** Returns {@code entry} with only the files that -S or -G select, or null if there is none. */

@@ -34,9 +34,15 @@ class GitMigrationGuideTest {
     runScript(steps.get(0));
     runScript(steps.get(1));
     String lastCommit = pushCommit("2");
+    runScript(
+        """
+        cd work; release=$(git -c user.name=Test -c user.email=test@example.com commit-tree -m Release -p HEAD HEAD~^{tree})
+        git push -q origin $release:refs/tags/off-main
+        """);
     assertStatus("git:" + lastCommit, 404);
     runScript(steps.get(1));
 
+    assertStatus("tag:off-main", 200);
     assertStatus("git:" + lastCommit, 200);
     assertStatus("git:" + lastCommit.substring(0, 12), 400);
     assertThat(runScript("piton cat a --rev git:" + firstCommit)).isEqualTo("1");
