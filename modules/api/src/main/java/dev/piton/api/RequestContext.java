@@ -80,6 +80,50 @@ public interface RequestContext {
   default void expectResponseBytes(long sizeBytes) {}
 
   /**
+   * Until the result is closed, a response that needs more capacity does not wait for it at once,
+   * when it may hold a batch or an upstream stream. The caller polls {@link #isWaitDue}, releases
+   * those, and calls {@link #awaitCapacity}. Only the outermost of nested calls sees a wait.
+   */
+  default Reservation deferWaits() {
+    return () -> {};
+  }
+
+  /**
+   * Reports, under {@link #deferWaits}, that the response is about to hold objects of megabytes.
+   */
+  default void expectLargeObjects() {}
+
+  default boolean isWaitDue() {
+    return false;
+  }
+
+  /** Flushes each {@link Buffer}, and waits for all capacity that the request lacks. */
+  default void awaitCapacity() {}
+
+  /**
+   * Until the result is closed, a small request throws {@link RestartException} rather than wait
+   * for the capacity of a large one, or wait with more memory than the node can spare. The caller
+   * then drops its work, calls {@link #awaitCapacity}, and repeats the work.
+   */
+  default Reservation allowRestart() {
+    return () -> {};
+  }
+
+  /** Memory of a response, which stays charged while the request waits without its reservation. */
+  @FunctionalInterface
+  interface Buffer {
+    long getHeldBytes();
+
+    /** Frees what it can. It is never called from within a write of the response. */
+    default void flush() {}
+  }
+
+  /** Counts {@code buffer} until the result is closed. */
+  default Reservation addBuffer(Buffer buffer) {
+    return () -> {};
+  }
+
+  /**
    * Lets a large response wait for capacity as long as other large responses advance. {@code
    * sender} restarts the client's timeout, or returns false if it cannot.
    */

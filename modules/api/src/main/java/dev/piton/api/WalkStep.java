@@ -15,6 +15,7 @@ import dev.piton.model.TreeValue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A step of the depth-first walk that defines the response to a fetch. Server and client expand the
@@ -50,17 +51,35 @@ public sealed interface WalkStep {
   }
 
   /**
-   * A tree of the directory at {@code path}, to which {@code paths} are relative. The totals are
+   * A tree of the directory at {@link #path}, to which {@code paths} are relative. The totals are
    * {@code Long.MAX_VALUE} where the walk starts.
+   *
+   * @param name null if the directory is {@code parent} itself. Pending siblings share their
+   *     parent, since a whole path for each would take memory in the square of the depth
    */
   record Directory(
       TreeId id,
       long fileCount,
       long sizeBytes,
-      RepositoryPath path,
+      RepositoryPath parent,
+      @Nullable String name,
       PathSelection paths,
       Want.Depth depth)
       implements Read {
+    public Directory(
+        TreeId id,
+        long fileCount,
+        long sizeBytes,
+        RepositoryPath path,
+        PathSelection paths,
+        Want.Depth depth) {
+      this(id, fileCount, sizeBytes, path, null, paths, depth);
+    }
+
+    public RepositoryPath path() {
+      return name == null ? parent : parent.resolve(name);
+    }
+
     static Directory ofRoot(TreeId id, PathSelection paths, Want.Depth depth) {
       return new Directory(id, Long.MAX_VALUE, Long.MAX_VALUE, RepositoryPath.ROOT, paths, depth);
     }
@@ -68,6 +87,7 @@ public sealed interface WalkStep {
     /** Returns the steps that follow from {@code tree}, in order. */
     private List<WalkStep> expand(Tree tree, boolean includesEntries) {
       boolean includesAll = paths.isSelected() && depth != Want.Depth.PATH;
+      RepositoryPath path = path();
       List<Tree.Member> members = tree.members();
       List<WalkStep> steps =
           new ArrayList<>((includesAll ? members.size() : 1) * (includesEntries ? 2 : 1));
@@ -78,16 +98,21 @@ public sealed interface WalkStep {
         }
         Tree.Member member = members.get(index);
         if (member instanceof Tree.Entry entry) {
-          expandEntry(entry, includesAll, includesEntries, steps);
+          expandEntry(path, entry, includesAll, includesEntries, steps);
         } else {
-          steps.add(descend(((Tree.Shard) member).value(), path, paths));
+          Tree.Shard shard = (Tree.Shard) member;
+          steps.add(descend(shard.value(), path, null, paths.restrictTo(shard)));
         }
       }
       return steps;
     }
 
     private void expandEntry(
-        Tree.Entry entry, boolean includesAll, boolean includesEntries, List<WalkStep> steps) {
+        RepositoryPath path,
+        Tree.Entry entry,
+        boolean includesAll,
+        boolean includesEntries,
+        List<WalkStep> steps) {
       PathSelection child =
           depth.isRecursive()
               ? paths.getRecursiveChild(entry.name())
@@ -100,7 +125,7 @@ public sealed interface WalkStep {
       if (entry.value() instanceof TreeValue.Directory directory
           && child != null
           && (child.hasChildren() || depth != Want.Depth.PATH)) {
-        steps.add(descend(directory, path.resolve(entry.name()), child));
+        steps.add(descend(directory, path, entry.name(), child));
       } else if (entry.value() instanceof TreeValue.File file
           && isSelected
           && depth == Want.Depth.CONTENT) {
@@ -113,9 +138,12 @@ public sealed interface WalkStep {
     }
 
     private Directory descend(
-        TreeValue.Directory value, RepositoryPath childPath, PathSelection childPaths) {
+        TreeValue.Directory value,
+        RepositoryPath path,
+        @Nullable String childName,
+        PathSelection childPaths) {
       return new Directory(
-          value.id(), value.fileCount(), value.sizeBytes(), childPath, childPaths, depth);
+          value.id(), value.fileCount(), value.sizeBytes(), path, childName, childPaths, depth);
     }
   }
 

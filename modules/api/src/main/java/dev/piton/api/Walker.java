@@ -39,6 +39,13 @@ public final class Walker implements Consumer<StoredObject> {
     default void visitMetadata(StoredObject object) {}
   }
 
+  /** Only a walk of hundreds of wide levels has more pending steps than these and its wants. */
+  private static final int MAX_UNCHARGED_STEP_COUNT = 4096;
+
+  /** With its entry, in each of the walkers of a request. */
+  private static final int STEP_HEAP_BYTES = 400;
+
+  private final int wantCount;
   private final Deque<WalkStep> steps = new ArrayDeque<>();
   private final @Nullable Visitor visitor;
   private final Function<StoredObject, Tree> treeParser;
@@ -52,6 +59,7 @@ public final class Walker implements Consumer<StoredObject> {
         steps.add(WalkStep.of(walk));
       }
     }
+    this.wantCount = wants.size();
     this.visitor = visitor;
     this.treeParser = treeParser;
   }
@@ -143,6 +151,9 @@ public final class Walker implements Consumer<StoredObject> {
     List<WalkStep> children = WalkStep.expand(step, object, treeParser, visitor != null);
     for (int index = children.size() - 1; index >= 0; index--) {
       steps.addFirst(children.get(index));
+    }
+    if (step instanceof WalkStep.Directory && steps.size() - wantCount > MAX_UNCHARGED_STEP_COUNT) {
+      RequestContext.getCurrent().holdMemory((long) STEP_HEAP_BYTES * steps.size());
     }
     if (visitor != null && step instanceof WalkStep.Leaf) {
       visitor.visitContent(object);

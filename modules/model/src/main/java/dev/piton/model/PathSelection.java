@@ -34,6 +34,15 @@ public final class PathSelection {
     this.prefixLength = prefixLength;
   }
 
+  /** A range of the paths below the directory of {@code whole}. */
+  private PathSelection(PathSelection whole, int startIndex, int endIndex) {
+    this.paths = whole.paths;
+    this.isSelected = whole.isSelected;
+    this.startIndex = startIndex;
+    this.endIndex = endIndex;
+    this.prefixLength = whole.prefixLength;
+  }
+
   /** Selects exactly {@code paths}; an empty collection selects nothing. */
   public static PathSelection of(Collection<RepositoryPath> paths) {
     RepositoryPath[] sorted = paths.toArray(new RepositoryPath[0]);
@@ -72,6 +81,30 @@ public final class PathSelection {
   /** As {@link #getChild}, except that a selected directory selects everything beneath it. */
   public @Nullable PathSelection getRecursiveChild(String name) {
     return isSelected ? ALL : getChild(name);
+  }
+
+  /** Returns this selection without the paths that pass through names outside {@code shard}. */
+  public PathSelection restrictTo(Tree.Shard shard) {
+    if (!hasChildren()) {
+      return this;
+    }
+    int firstIndex = findBound(shard.firstName(), startIndex, true);
+    return new PathSelection(this, firstIndex, findBound(shard.lastName(), firstIndex, false));
+  }
+
+  /** Returns this selection with only its first {@code count} paths below the directory. */
+  public PathSelection limitPaths(int count) {
+    return count >= countPaths() ? this : new PathSelection(this, startIndex, startIndex + count);
+  }
+
+  /** Returns the number of paths below the directory. */
+  public int countPaths() {
+    return endIndex - startIndex;
+  }
+
+  /** Returns the length of the path {@code index} of those, relative to the directory. */
+  public int getPathLength(int index) {
+    return paths[startIndex + index].toString().length() - prefixLength;
   }
 
   /** Returns whether a path passes through one of the names that {@code member} spans. */

@@ -1,5 +1,7 @@
 package dev.piton.cache.fetch;
 
+import dev.piton.model.StoredObject;
+
 /** Where a load passes its objects while the upstream's response is still arriving. */
 interface Delivery {
   /** For a load that only fills the cache, as far as it may read ahead. */
@@ -18,6 +20,14 @@ interface Delivery {
 
   /** Returns whether the fetch loads what {@code stream} has claimed by itself. */
   default boolean hasLeftStream(Batch stream) {
+    return false;
+  }
+
+  /** Reports an object that has arrived for {@link #deliverObjects}. */
+  default void expectObject(StoredObject object) {}
+
+  /** Returns whether the load should end, since the request must wait for capacity. */
+  default boolean isWaitDue() {
     return false;
   }
 

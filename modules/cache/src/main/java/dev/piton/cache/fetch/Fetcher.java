@@ -10,6 +10,7 @@ import dev.piton.cache.objects.CachedObject;
 import dev.piton.cache.objects.ObjectCache;
 import dev.piton.cache.tip.TipTracker;
 import dev.piton.model.BlobId;
+import dev.piton.model.ManifestId;
 import dev.piton.model.ObjectId;
 import dev.piton.model.PathSelection;
 import dev.piton.model.StoredObject;
@@ -87,36 +88,63 @@ public final class Fetcher {
       return new FetchBuffer(requireNonNull(walker.getNextId()));
     }
 
+    /** It waits for capacity only here, where it holds no batch, window or upstream stream. */
     void streamResponse(Consumer<StoredObject> sink) {
-      streamObjects(null, sink);
-      while (walker.getNextId() != null) {
-        FetchBuffer fetchBuffer = createBuffer();
-        Delivery delivery =
-            new Delivery() {
-              @Override
-              public boolean deliverObjects() {
-                return streamObjects(fetchBuffer, sink);
-              }
-
-              @Override
-              public void leaveStream(Batch stream) {
-                leftStream = stream;
-              }
-
-              @Override
-              public boolean hasLeftStream(Batch stream) {
-                return stream.equals(leftStream) || stream.hasLargerOwner();
-              }
-
-              @Override
-              public boolean mayBlock() {
-                return true;
-              }
-            };
-        fillBuffer(fetchBuffer, pendingSteps, delivery);
-        delivery.deliverObjects();
+      RequestContext context = RequestContext.getCurrent();
+      try (var _ = context.deferWaits()) {
+        streamObjects(null, sink);
+        while (walker.getNextId() != null) {
+          if (context.isWaitDue()) {
+            context.awaitCapacity();
+            streamObjects(null, sink);
+          } else {
+            streamMisses(context, sink);
+          }
+        }
       }
       policyState.recordCompletion();
+    }
+
+    private void streamMisses(RequestContext context, Consumer<StoredObject> sink) {
+
+      FetchBuffer fetchBuffer = createBuffer();
+      Delivery delivery =
+          new Delivery() {
+            @Override
+            public boolean deliverObjects() {
+              return streamObjects(fetchBuffer, sink);
+            }
+
+            @Override
+            public void leaveStream(Batch stream) {
+              leftStream = stream;
+            }
+
+            @Override
+            public boolean hasLeftStream(Batch stream) {
+              return stream.equals(leftStream) || stream.hasLargerOwner();
+            }
+
+            @Override
+            public void expectObject(StoredObject object) {
+              if (object.id() instanceof ManifestId
+                  || object.getSizeBytes() >= LocalWalk.LARGE_OBJECT_BYTES) {
+                context.expectLargeObjects();
+              }
+            }
+
+            @Override
+            public boolean isWaitDue() {
+              return context.isWaitDue();
+            }
+
+            @Override
+            public boolean mayBlock() {
+              return true;
+            }
+          };
+      fillBuffer(fetchBuffer, pendingSteps, delivery);
+      delivery.deliverObjects();
     }
 
     void skipObjects(long skipCount) {
@@ -212,7 +240,7 @@ public final class Fetcher {
                 ? scanner.planStep((WalkStep.Read) steps.iterator().next())
                 : scanner.scanSteps(steps.iterator());
         loader.loadMisses(misses, fetchBuffer, delivery);
-      } while (!misses.isEmpty() && !fetchBuffer.isDeliveryDue());
+      } while (!misses.isEmpty() && !fetchBuffer.isDeliveryDue() && !delivery.isWaitDue());
     }
   }
 }

@@ -2,6 +2,7 @@ package dev.piton.cache.fetch;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.api.RequestContext;
 import dev.piton.api.WalkStep;
 import dev.piton.api.Walker;
 import dev.piton.api.Want;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 final class LocalWalk {
   /** A batch becomes one write. With its last part, it rarely is a humongous object for G1. */
   private static final int BATCH_BYTES = 512 << 10;
+
+  /** With its copies, such an object exceeds what a response has reserved. */
+  static final int LARGE_OBJECT_BYTES = 512 << 10;
 
   /** A step takes more heap than the frame of a tiny object. */
   private static final int MAX_BATCH_STEP_COUNT = 512;
@@ -87,18 +91,29 @@ final class LocalWalk {
     walker.accept(cached.object());
   }
 
-  /** Sends until the walk ends or lacks an object. Returns whether it has sent any. */
+  /** Sends until the walk ends, lacks an object or must wait. Returns whether it has sent any. */
   boolean sendObjects(@Nullable FetchBuffer fetchBuffer, Consumer<StoredObject> sink) {
+    RequestContext context = RequestContext.getCurrent();
     long startSendCount = sendCount;
     boolean isAdvancing;
     do {
       WalkStep.Read step = walker.getNextStep();
-      isAdvancing = step != null && tryPassStep(step, fetchBuffer, sink);
+      if (step != null && !(sink instanceof ObjectFrames.Sink) && isLargeObject(step)) {
+        context.expectLargeObjects();
+      }
+      isAdvancing = step != null && !context.isWaitDue() && tryPassStep(step, fetchBuffer, sink);
       if (!batchSteps.isEmpty() && (!isAdvancing || isBatchDue(step))) {
         isAdvancing |= !trySendBatch(sink);
       }
     } while (isAdvancing);
     return sendCount > startSendCount;
+  }
+
+  private boolean isLargeObject(WalkStep.Read step) {
+    return step instanceof WalkStep.Leaf leaf
+        ? (leaf.sizeBytes() >= 0 ? leaf.sizeBytes() : objects.findStoredBytes(leaf.id()))
+            >= LARGE_OBJECT_BYTES
+        : step instanceof WalkStep.Chunks;
   }
 
   private boolean isBatchDue(WalkStep.@Nullable Read lastStep) {

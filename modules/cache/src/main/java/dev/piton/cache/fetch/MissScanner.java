@@ -33,6 +33,11 @@ final class MissScanner {
 
   private static final int MAX_STEP_COUNT = 65_536;
 
+  /** Of the paths in a request, each with {@link #PATH_OVERHEAD_LENGTH}. */
+  private static final int MAX_PATHS_LENGTH = 1 << 20;
+
+  private static final int PATH_OVERHEAD_LENGTH = 48;
+
   /** A directory that lacks this many files, and most of its bytes, is requested whole. */
   private static final int MIN_WHOLE_FILE_COUNT = 256;
 
@@ -44,6 +49,7 @@ final class MissScanner {
   private final List<Miss> misses = new ArrayList<>();
   private final Set<ObjectId> missingIds = new HashSet<>();
   private int stepCount;
+  private int pathsLength;
   private long heldBytes;
 
   /** The totals of the misses that are requested with all their content. */
@@ -75,7 +81,10 @@ final class MissScanner {
 
   /** Scans at least one of {@code steps}, depth first. The first is a miss, or joins the buffer. */
   List<Miss> scanSteps(Iterator<WalkStep> steps) {
-    while (steps.hasNext() && misses.size() < MAX_MISS_COUNT && stepCount < MAX_STEP_COUNT) {
+    while (steps.hasNext()
+        && misses.size() < MAX_MISS_COUNT
+        && stepCount < MAX_STEP_COUNT
+        && pathsLength < MAX_PATHS_LENGTH) {
       if (steps.next() instanceof WalkStep.Read step) {
         scanStep(step, stepCount++ == 0 && !retainsObjects);
       }
@@ -200,7 +209,8 @@ final class MissScanner {
 
   /** A path that is not cold stops at its own tree, since most of what it holds may be local. */
   private void addPathsMiss(
-      ObjectId root, RepositoryPath directory, PathSelection paths, Depth depth) {
+      ObjectId root, RepositoryPath directory, PathSelection allPaths, Depth depth) {
+    PathSelection paths = takePaths(allPaths);
     if (!depth.isRecursive()) {
       addWholeMiss(
           new Miss(root, List.of(new Want.Walk(root, paths, depth)), UNKNOWN_SIZE_BYTES), 0);
@@ -224,6 +234,15 @@ final class MissScanner {
     } else {
       addPartialMiss(miss);
     }
+  }
+
+  /** Returns the first paths that fit in this pass, and at least one. Later passes get the rest. */
+  private PathSelection takePaths(PathSelection paths) {
+    int count = 0;
+    while (count < paths.countPaths() && (count == 0 || pathsLength < MAX_PATHS_LENGTH)) {
+      pathsLength += PATH_OVERHEAD_LENGTH + paths.getPathLength(count++);
+    }
+    return paths.limitPaths(count);
   }
 
   private void addSubtreeMiss(WalkStep.Directory directory) {

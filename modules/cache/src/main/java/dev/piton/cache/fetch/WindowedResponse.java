@@ -20,7 +20,9 @@ import java.util.concurrent.Semaphore;
  * receives the next. A slow client thus slows the upstream's stream. Not thread-safe.
  */
 final class WindowedResponse implements AutoCloseable {
-  /** Ends a response that has run too far ahead of its delivery. The next pass resumes it. */
+  /**
+   * Ends a response that is too far ahead of its delivery, or must wait. The next pass resumes it.
+   */
   static final class ReadAheadException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
@@ -111,6 +113,10 @@ final class WindowedResponse implements AutoCloseable {
     boolean isSlow = slowTime.isExpired();
     if (isFull || isSlow) {
       passWindow(isFull, isSlow);
+    }
+    delivery.expectObject(cached.object());
+    if (delivery.isWaitDue() && recorder.getNextStep() != null) {
+      throw new ReadAheadException();
     }
   }
 

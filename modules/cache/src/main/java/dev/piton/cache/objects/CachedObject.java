@@ -19,6 +19,9 @@ public record CachedObject(StoredObject object, @Nullable Tree tree) {
   private static final int OVERHEAD_BYTES = 200;
   private static final int MEMBER_OVERHEAD_BYTES = 190;
 
+  /** Names of ordinary length are part of that overhead. */
+  private static final int COVERED_MEMBER_BYTES = 64;
+
   /** Throws {@link CorruptDataException} unless the content matches the id. */
   public static CachedObject verify(StoredObject object) {
     if (object.id() instanceof TreeId) {
@@ -42,6 +45,10 @@ public record CachedObject(StoredObject object, @Nullable Tree tree) {
   public int estimateHeapBytes() {
     return OVERHEAD_BYTES
         + object.encoded().length
-        + (tree == null ? 0 : MEMBER_OVERHEAD_BYTES * tree.members().size());
+        + (tree == null
+            ? 0
+            : MEMBER_OVERHEAD_BYTES * tree.members().size()
+                + Math.max(
+                    0, object.getSizeBytes() - COVERED_MEMBER_BYTES * tree.members().size()));
   }
 }

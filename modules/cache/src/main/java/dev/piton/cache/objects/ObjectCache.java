@@ -196,6 +196,14 @@ public final class ObjectCache implements AutoCloseable {
     return peekObject(id) != null || (log != null && log.findSize(LogKey.ofObject(id)) > 0);
   }
 
+  /** Returns about the encoded size of an object, or 0 if it is absent. */
+  public int findStoredBytes(ObjectId id) {
+    CachedObject cached = peekObject(id);
+    return cached != null
+        ? cached.object().encoded().length
+        : log == null ? 0 : log.findSize(LogKey.ofObject(id));
+  }
+
   /**
    * As {@link #hasObject}, for a walk that reads the object after it has admitted its misses. Those
    * would otherwise evict it first, if it is old.

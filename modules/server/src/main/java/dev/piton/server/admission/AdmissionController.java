@@ -54,6 +54,10 @@ public final class AdmissionController implements AutoCloseable {
   private final MemoryBudget responseMemory;
   private final MemoryBudget missMemory;
   private final MemoryBudget largeMemory;
+  private final MemoryBudget chunkMemory;
+  private final MemoryBudget missChunkMemory;
+  private final MemoryBudget largeChunkMemory;
+  private final MemoryBudget waitingMemory;
   private final MemoryBudget resultMemory;
   private final MemoryBudget planMemory;
   private final MemoryBudget eventMemory;
@@ -96,14 +100,12 @@ public final class AdmissionController implements AutoCloseable {
     long resultBytes = limits.getMaxResultBytes();
     connectionMemory = pool.addShare(limits.getConnectionMemoryBytes());
     requestMemory = createBudget("request", requestBytes, requestBytes, pool);
-    uploadMemory =
-        new MemoryBudget(
-            "upload",
-            requestBytes,
-            requestBytes,
-            pool.addOvercommittedShare(requestBytes),
-            limits,
-            budgetDispatcher);
+    uploadMemory = createOvercommittedBudget("upload", requestBytes);
+
+    chunkMemory = createChunkBudget("chunk");
+    missChunkMemory = createChunkBudget("miss_chunk");
+    largeChunkMemory = createChunkBudget("large_chunk");
+    waitingMemory = createOvercommittedBudget("waiting", requestBytes);
     comparisonMemory =
         new MemoryBudget(
             "comparison", responseBytes, resultBytes, pool.addShare(0), limits, budgetDispatcher);
@@ -126,6 +128,10 @@ public final class AdmissionController implements AutoCloseable {
             responseMemory,
             missMemory,
             largeMemory,
+            chunkMemory,
+            missChunkMemory,
+            largeChunkMemory,
+            waitingMemory,
             resultMemory,
             planMemory,
             eventMemory,
@@ -146,6 +152,27 @@ public final class AdmissionController implements AutoCloseable {
       String name, long capacityBytes, long aloneBytes, HeapPool pool) {
     return new MemoryBudget(
         name, capacityBytes, aloneBytes, pool.addShare(capacityBytes), limits, budgetDispatcher);
+  }
+
+  /**
+   * Its waiters fill the pool with their other reservations, so its guarantee covers one holder.
+   */
+  private MemoryBudget createChunkBudget(String name) {
+    long capacityBytes = 3 * limits.responseMemoryBytes() / 4;
+    HeapPool.Share share =
+        pool.addOvercommittedShare(
+            Math.max(capacityBytes, HeapPool.GUARANTEED_DIVISOR * ChunkMemory.SIZE_BYTES));
+    return new MemoryBudget(name, capacityBytes, capacityBytes, share, limits, budgetDispatcher);
+  }
+
+  private MemoryBudget createOvercommittedBudget(String name, long capacityBytes) {
+    return new MemoryBudget(
+        name,
+        capacityBytes,
+        capacityBytes,
+        pool.addOvercommittedShare(capacityBytes),
+        limits,
+        budgetDispatcher);
   }
 
   public static AdmissionController start(AdmissionLimits limits) {
@@ -291,6 +318,27 @@ public final class AdmissionController implements AutoCloseable {
     return requestClass.isMiss()
         ? missMemory
         : requestClass == RequestClass.LARGE ? largeMemory : responseMemory;
+  }
+
+  MemoryBudget getChunkMemory(RequestClass requestClass) {
+    return requestClass.isMiss()
+        ? missChunkMemory
+        : requestClass == RequestClass.LARGE ? largeChunkMemory : chunkMemory;
+  }
+
+  MemoryBudget getWaitingMemory() {
+    return waitingMemory;
+  }
+
+  /** Returns whether a request would get a slot and {@code sizeBytes} for its response at once. */
+  boolean hasCapacity(RequestClass requestClass, String subject, long sizeBytes) {
+    synchronized (this) {
+      ClassQueue queue = getQueue(requestClass);
+      if (queue.findNextSubject() != null || !queue.canStart(subject)) {
+        return false;
+      }
+    }
+    return getResponseMemory(requestClass).isFree(subject, sizeBytes);
   }
 
   /**

@@ -10,7 +10,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * budget. Thread-safe.
  */
 public final class HeapPool {
-  private static final int GUARANTEED_DIVISOR = 8;
+  static final int GUARANTEED_DIVISOR = 8;
 
   /** One budget's part of the pool. */
   public final class Share {

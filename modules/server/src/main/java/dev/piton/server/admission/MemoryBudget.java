@@ -125,6 +125,27 @@ final class MemoryBudget {
     return true;
   }
 
+  /** As {@link #reserveBytes}, but returns false rather than wait. */
+  synchronized boolean tryReserve(Ticket request, long sizeBytes) {
+    if (!isFree(request.getSubject(), sizeBytes)) {
+      return false;
+    }
+    Account account = accounts.computeIfAbsent(request.getSubject(), _ -> new Account());
+    boolean isGranted = tryGrant(account, request, Math.min(sizeBytes, capacityBytes));
+    removeIfIdle(request.getSubject(), account);
+    return isGranted;
+  }
+
+  /** Returns whether a request of {@code subject} would get {@code sizeBytes} at once. */
+  synchronized boolean isFree(String subject, long sizeBytes) {
+    long addedBytes = Math.min(sizeBytes, capacityBytes);
+    Account account = accounts.get(subject);
+    return waiterCount == 0
+        && (account == null || isWithinShare(account, addedBytes))
+        && reservedBytes + addedBytes <= capacityBytes
+        && share.canHold(computePoolBytes(addedBytes));
+  }
+
   synchronized List<Ticket> listHolders() {
     return List.copyOf(holders.keySet());
   }

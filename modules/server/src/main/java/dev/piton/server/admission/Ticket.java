@@ -3,6 +3,7 @@ package dev.piton.server.admission;
 import dev.piton.api.Deadline;
 import dev.piton.api.RequestContext;
 import dev.piton.api.RequestWaits;
+import dev.piton.api.RestartException;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.MemoryLimitException;
 import dev.piton.model.PitonException;
@@ -58,6 +59,17 @@ public final class Ticket implements RequestContext {
 
   private volatile boolean isPreempted;
 
+  private final RetainedMemory retained;
+  private final ChunkMemory chunks;
+  private int deferralDepth;
+  private boolean mayRestart;
+
+  /** The uncharged bytes that remain after a restart. */
+  private long restartBytes;
+
+  /** The class to which the request moves in {@link #awaitCapacity}. */
+  private @Nullable RequestClass pendingClass;
+
   private boolean hasSlot = true;
   private long responseMemoryBytes;
   private long deferredResponseBytes;
@@ -99,6 +111,8 @@ public final class Ticket implements RequestContext {
     this.request = request;
     this.requestClass = request.getRequestClass();
     this.deadline = Deadline.after(request.getTimeout());
+    retained = new RetainedMemory(this, controller.getWaitingMemory());
+    chunks = new ChunkMemory(this, controller);
   }
 
   @Override
@@ -133,7 +147,14 @@ public final class Ticket implements RequestContext {
       return;
     }
     deadline = Deadline.after(TIMEOUT);
-    expectResponseBytes(sentBytes);
+    chunks.recordProgress();
+    boolean wasRestartable = mayRestart;
+    mayRestart = false; // It would truncate the write.
+    try {
+      expectResponseBytes(sentBytes);
+    } finally {
+      mayRestart = wasRestartable;
+    }
     if (requestClass == RequestClass.LARGE) {
       controller.recordLargeProgress();
     }
@@ -201,8 +222,14 @@ public final class Ticket implements RequestContext {
   public void beginUpstreamWork() {
     reclaimSlot();
     switch (requestClass) {
-      case READ -> moveToClass(RequestClass.READ_MISS);
-      case BULK -> moveToClass(RequestClass.BULK_MISS);
+      case READ, BULK -> {
+        retained.flushBuffers();
+        // A flush may have made the response large.
+        if (isSmall()) {
+          moveToClass(
+              requestClass == RequestClass.READ ? RequestClass.READ_MISS : RequestClass.BULK_MISS);
+        }
+      }
       case QUERY, STREAM -> beginWait();
       case READ_MISS, BULK_MISS, LAND, LARGE -> {}
     }
@@ -232,6 +259,10 @@ public final class Ticket implements RequestContext {
     if (idle.hasOverdueRequest() ? future.isDone() : graceDeadline.awaitCompletion(future)) {
       return awaitResult(future, subject);
     }
+    if (!retained.tryCharge()) {
+      restartIfAllowed();
+      return awaitResult(future, subject);
+    }
     releaseSlot();
     idle.awaitCompletion(getSubject(), future, graceDeadline, deadline);
     T result = awaitResult(future, subject);
@@ -247,7 +278,7 @@ public final class Ticket implements RequestContext {
 
   @Override
   public void offerSlot() {
-    if (requestClass.isMiss() && hasSlot) {
+    if (requestClass.isMiss() && hasSlot && !chunks.isHeld() && retained.tryCharge()) {
       hasOfferedSlot = true;
       controller.getOfferedSlots().addOffer(this, Deadline.after(IDLE_GRACE_PERIOD));
     }
@@ -268,6 +299,9 @@ public final class Ticket implements RequestContext {
     if (withdrawOffer()) {
       hasBeenServed = true;
       acquireSlot();
+    }
+    if (hasSlot) {
+      retained.releaseCharge();
     }
     request.checkExpiry();
   }
@@ -440,7 +474,11 @@ public final class Ticket implements RequestContext {
     long freeBytes = requestClass == RequestClass.STREAM ? FREE_STREAM_BYTES : FREE_BYTES;
     MemoryBudget budget = controller.getResultMemory(requestClass);
     long coveredBytes = budget.equals(heldBudget) ? heldBytes : 0;
-    if (sizeBytes <= Math.max(Math.max(freeBytes, responseMemoryBytes), coveredBytes)) {
+    if (sizeBytes <= coveredBytes) {
+      return;
+    }
+    if (sizeBytes <= Math.max(freeBytes, responseMemoryBytes)) {
+      retained.setUnchargedBytes(Math.max(retained.getUnchargedBytes(), sizeBytes));
       return;
     }
     MemoryLimitException.checkLimit(
@@ -459,6 +497,7 @@ public final class Ticket implements RequestContext {
       releaseMemory();
     }
     heldBudget = budget;
+    retained.setUnchargedBytes(0);
     heldBytes = Math.min(sizeBytes, controller.getLimits().getMaxResultBytes());
   }
 
@@ -485,6 +524,7 @@ public final class Ticket implements RequestContext {
 
   @Override
   public void releaseMemory() {
+    retained.setUnchargedBytes(0);
     if (heldBudget != null) {
       heldBudget.releaseBytes(this);
       heldBudget = null;
@@ -528,11 +568,76 @@ public final class Ticket implements RequestContext {
         && (requestClass == RequestClass.READ
             || requestClass == RequestClass.BULK
             || requestClass.isMiss())) {
-      moveToClass(RequestClass.LARGE);
+      becomeLarge();
     }
     if (sizeBytes > FREE_BYTES && deferredResponseBytes > 0 && responseMemoryBytes == 0) {
       reserveResponseMemory(deferredResponseBytes);
     }
+  }
+
+  private void becomeLarge() {
+    if ((mayRestart || deferralDepth > 0)
+        && !controller.hasCapacity(RequestClass.LARGE, getSubject(), responseMemoryBytes)) {
+      pendingClass = RequestClass.LARGE;
+      restartIfAllowed();
+    } else {
+      moveToClass(RequestClass.LARGE);
+    }
+  }
+
+  @Override
+  public Reservation deferWaits() {
+    deferralDepth++;
+    return () -> {
+      if (--deferralDepth == 0) {
+        chunks.releaseMemory();
+      }
+    };
+  }
+
+  @Override
+  public void expectLargeObjects() {
+    // The slot of a query is its reservation.
+    if (deferralDepth > 0 && responseMemoryBytes > 0) {
+      chunks.requestMemory();
+    }
+  }
+
+  @Override
+  public boolean isWaitDue() {
+    return deferralDepth == 1 && (pendingClass != null || chunks.isWaitDue());
+  }
+
+  @Override
+  public void awaitCapacity() {
+    retained.flushBuffers();
+    reclaimSlot();
+    if (pendingClass != null) {
+      moveToClass(pendingClass);
+    } else if (!hasSlot) {
+      acquireSlot();
+    }
+    chunks.awaitTurn();
+  }
+
+  @Override
+  public Reservation allowRestart() {
+    mayRestart = true;
+    restartBytes = retained.getUnchargedBytes();
+    return () -> mayRestart = false;
+  }
+
+  private void restartIfAllowed() {
+    if (mayRestart && isSmall()) {
+      mayRestart = false;
+      retained.setUnchargedBytes(restartBytes);
+      throw new RestartException();
+    }
+  }
+
+  @Override
+  public Reservation addBuffer(Buffer buffer) {
+    return retained.addBuffer(buffer);
   }
 
   @Override
@@ -565,6 +670,7 @@ public final class Ticket implements RequestContext {
     }
     controller.getRequestMemory().releaseBytes(this);
     releaseMemory();
+    retained.releaseCharge();
     if (hasUpload) {
       controller.getUploadMemory().releaseBytes(this);
     }
@@ -574,6 +680,7 @@ public final class Ticket implements RequestContext {
   }
 
   void releaseSlot() {
+    chunks.releaseMemory();
     withdrawOffer();
     if (hasSlot) {
       hasSlot = false;
@@ -582,6 +689,14 @@ public final class Ticket implements RequestContext {
   }
 
   private void moveToClass(RequestClass newClass) {
+    if (!retained.tryCharge()
+        && !controller.hasCapacity(newClass, getSubject(), responseMemoryBytes)) {
+      pendingClass = newClass;
+      restartIfAllowed();
+      pendingClass = null;
+      throw newClass.createRejection(controller.getWaitingMemory().describeShortage());
+    }
+    pendingClass = pendingClass == RequestClass.LARGE && newClass.isMiss() ? pendingClass : null;
     releaseSlot();
     requestClass = newClass;
     if (newClass.isMiss() && controller.getOfferedSlots().isRepeatedFailure(this)) {
@@ -609,7 +724,14 @@ public final class Ticket implements RequestContext {
     }
     hasSlot = true;
     if (responseMemoryBytes > 0) {
-      reserveResponseMemory(responseMemoryBytes);
+      try {
+        controller.getResponseMemory(requestClass).reserveBytes(this, responseMemoryBytes);
+      } catch (PitonException e) {
+        releaseSlot(); // A caller that continues acquires both again.
+        throw e;
+      }
+      request.checkExpiry();
     }
+    retained.releaseCharge();
   }
 }

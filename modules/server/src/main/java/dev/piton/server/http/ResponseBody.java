@@ -41,6 +41,7 @@ final class ResponseBody extends OutputStream {
   ResponseBody(ClientChannel channel, Ticket ticket) {
     this.ticket = ticket;
     this.channel = channel;
+    var _ = ticket.addBuffer(() -> buffer.length);
   }
 
   @Override

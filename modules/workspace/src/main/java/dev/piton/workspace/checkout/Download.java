@@ -10,6 +10,7 @@ import dev.piton.api.PrefetchedTrees;
 import dev.piton.api.Repository;
 import dev.piton.api.RequestContext;
 import dev.piton.api.RequestWaits;
+import dev.piton.api.RestartException;
 import dev.piton.api.Revision;
 import dev.piton.api.Tip;
 import dev.piton.api.TipBundle;
@@ -25,6 +26,7 @@ import dev.piton.model.StoredObject;
 import dev.piton.model.Tree;
 import dev.piton.model.TreeDiff;
 import dev.piton.model.TreeValue;
+import dev.piton.workspace.files.MemoryCharge;
 import dev.piton.workspace.state.Base;
 import dev.piton.workspace.state.WorkspaceException;
 import java.util.ArrayList;
@@ -115,26 +117,57 @@ public final class Download implements AutoCloseable {
 
   Base fetchFiles(FileSink sink, Progress progress) {
     if (mainTip == null) {
-      return walkFiles(revision.resolveId(repository), sink, progress, Long.MAX_VALUE)
-          .requireBase();
+      return fetchChangeset(revision.resolveId(repository), sink, progress);
     }
-
-    try {
-      Tip recent = knownTip != null || mainTip.isDone() ? knownTip : repository.readRecentTip();
-      if (recent != null && !mainTip.isDone()) {
-        Walk speculative =
-            walkFiles(recent.changeset(), sink, progress, MAX_SPECULATIVE_FILE_COUNT);
-        if (correctFiles(speculative, awaitBundle(), sink)) {
-          return new Base(awaitMain().changeset(), awaitMain().sequence());
-        }
-        sink.clear();
+    RequestContext context = RequestContext.getCurrent();
+    MemoryCharge.Scope charge = MemoryCharge.openScope();
+    try (var _ = context.allowRestart()) {
+      Base base = speculate(mainTip, sink, progress);
+      if (base != null) {
+        return base;
       }
     } catch (RuntimeException _) {
       // If the failure also concerns the real tip, it recurs below.
       WorkspaceException.checkNotInterrupted();
       sink.clear();
     }
-    return walkFiles(awaitMain().changeset(), sink, progress, Long.MAX_VALUE).requireBase();
+    charge.close();
+    ChangesetId tip = awaitMain().changeset();
+    context.awaitCapacity();
+    return fetchChangeset(tip, sink, progress);
+  }
+
+  /** Returns null, with an empty {@code sink}, unless it has the files of main. */
+  private @Nullable Base speculate(Future<TipBundle> main, FileSink sink, Progress progress) {
+    Tip recent = knownTip != null || main.isDone() ? knownTip : repository.readRecentTip();
+    if (recent == null || main.isDone()) {
+      return null;
+    }
+    Walk speculative = walkFiles(recent.changeset(), sink, progress, MAX_SPECULATIVE_FILE_COUNT);
+    TipBundle bundle;
+    try (var _ = RequestContext.getCurrent().addBuffer(speculative::getRetainedBytes)) {
+      bundle = awaitBundle();
+    }
+    if (correctFiles(speculative, bundle, sink)) {
+      return new Base(bundle.tip().changeset(), bundle.tip().sequence());
+    }
+    sink.clear();
+    return null;
+  }
+
+  /** A job that turns out to be large on a busy host waits for its turn without its first files. */
+  private Base fetchChangeset(ChangesetId changeset, FileSink sink, Progress progress) {
+    RequestContext context = RequestContext.getCurrent();
+    while (true) {
+      MemoryCharge.Scope charge = MemoryCharge.openScope();
+      try (var _ = context.allowRestart()) {
+        return walkFiles(changeset, sink, progress, Long.MAX_VALUE).requireBase();
+      } catch (RestartException _) {
+        sink.clear();
+        charge.close();
+        context.awaitCapacity();
+      }
+    }
   }
 
   /** Turns the files of {@code speculative} into those of {@code tip}, or returns false. */
@@ -226,7 +259,7 @@ public final class Download implements AutoCloseable {
     private final Set<RepositoryPath> selectedPaths = new HashSet<>(paths);
     private final Map<RepositoryPath, TreeValue> selectedValues = new HashMap<>();
 
-    /** The first trees of the walk, against which a bundle is a difference. */
+    /** The first trees of a speculative walk, against which a bundle is a difference. */
     private final List<StoredObject> metadata = new ArrayList<>();
 
     private long metadataBytes;
@@ -248,7 +281,7 @@ public final class Download implements AutoCloseable {
     @Override
     public void visitMetadata(StoredObject object) {
       metadataBytes += object.encoded().length;
-      if (metadataBytes <= MAX_RETAINED_BYTES) {
+      if (metadataBytes <= MAX_RETAINED_BYTES && maxFileCount != Long.MAX_VALUE) {
         metadata.add(object);
       }
       if (header == null) {
@@ -311,6 +344,10 @@ public final class Download implements AutoCloseable {
       sizeBytes += content.getSizeBytes();
       requireNonNull(sink).appendContent(content);
       progress.reportProgress(fileCount, totalFileCount, sizeBytes);
+    }
+
+    long getRetainedBytes() {
+      return Math.min(metadataBytes, MAX_RETAINED_BYTES);
     }
 
     void checkFileComplete() {

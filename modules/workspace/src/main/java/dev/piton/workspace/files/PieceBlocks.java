@@ -1,5 +1,6 @@
 package dev.piton.workspace.files;
 
+import dev.piton.api.RequestContext;
 import dev.piton.workspace.files.FilePipeline.Piece;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -50,12 +51,32 @@ final class PieceBlocks implements AutoCloseable {
   private final JobChannel channel;
   private final Deque<Block> queue = new ArrayDeque<>();
   private final Deque<byte[]> freeBuffers = new ArrayDeque<>();
+  private final RequestContext.Reservation registration;
   private @Nullable Block filling;
   private long queuedBytes;
   private long totalBytes;
 
   PieceBlocks(JobChannel channel) {
     this.channel = channel;
+    registration =
+        RequestContext.getCurrent()
+            .addBuffer(
+                new RequestContext.Buffer() {
+                  @Override
+                  public long getHeldBytes() {
+                    // A block that was not sent also holds the encoded content of its pieces.
+                    long unsentBytes = queuedBytes + (filling == null ? 0 : filling.bytes.length);
+                    return 2 * unsentBytes + (long) BLOCK_BYTES * freeBuffers.size();
+                  }
+
+                  @Override
+                  public void flush() {
+                    if (getHeldBytes() > 0) {
+                      PieceBlocks.this.flush();
+                      channel.flushOutput();
+                    }
+                  }
+                });
   }
 
   /**
@@ -81,7 +102,7 @@ final class PieceBlocks implements AutoCloseable {
     block.listeners.add(JobChannel.Pending.of(request, 0, listener));
     if (System.nanoTime() - (queue.isEmpty() ? block : queue.getFirst()).startNanos
         > MAX_DELAY_NANOS) {
-      flush();
+      sendBlocks();
     }
   }
 
@@ -119,6 +140,7 @@ final class PieceBlocks implements AutoCloseable {
     Block block = queue.removeFirst();
     queuedBytes -= block.bytes.length;
     block.task.awaitTasks();
+    block.slots.clear(); // The job may read slowly.
     if (block.sender != null) {
       block.sender.accept(block.bytes);
       return;
@@ -129,7 +151,13 @@ final class PieceBlocks implements AutoCloseable {
     }
   }
 
+  /** Also frees the buffers, since the job may now wait. */
   void flush() {
+    sendBlocks();
+    freeBuffers.clear();
+  }
+
+  private void sendBlocks() {
     submitBlock();
     while (!queue.isEmpty()) {
       sendOldest();
@@ -138,6 +166,7 @@ final class PieceBlocks implements AutoCloseable {
 
   @Override
   public void close() {
+    registration.close();
     queue.forEach(block -> block.task.close());
   }
 }
