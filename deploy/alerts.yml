@@ -101,6 +101,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The Git ids of {{ $labels.node }} differ from the other stores', so it refuses them."
+      - alert: PitonBackgroundFailures
+        expr: increase(piton_background_failures_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Background work of {{ $labels.node }} has failed unexpectedly."
       - alert: PitonClockSkew
         expr: abs(piton_clock_skew_seconds) > 0
         for: 1m

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.piton.api.HistoryId;
 import dev.piton.client.transport.HistoryTracker;
 import dev.piton.config.DataDirectory;
+import dev.piton.io.BackgroundThreads;
 import dev.piton.io.FileOperations;
 import dev.piton.server.http.ServedHistory;
 import java.io.IOException;
@@ -121,7 +122,7 @@ final class CacheHistory implements ServedHistory, HistoryTracker {
     } else if (pinnedId.isNone() && !replacement.isDone()) {
       pinnedId = reported;
       // The caller is a thread of the transport, and the disk may hang.
-      writer = Thread.ofPlatform().name("history-writer").daemon().start(this::savePinnedId);
+      writer = BackgroundThreads.startLoop("history-writer", this::savePinnedId);
     }
   }
 

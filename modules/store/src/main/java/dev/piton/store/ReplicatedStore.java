@@ -29,6 +29,7 @@ import dev.piton.api.policy.PolicyService;
 import dev.piton.consensus.CorruptLogException;
 import dev.piton.consensus.LogStatus;
 import dev.piton.consensus.ReplicatedLog;
+import dev.piton.io.BackgroundThreads;
 import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
 import dev.piton.model.ChangesetId;
@@ -186,13 +187,23 @@ final class ReplicatedStore implements Store {
             peers,
             () -> Math.min(blameFollower.getDerivedSequence(), gitFollower.getDerivedSequence()));
     versionThread =
-        Thread.ofVirtual().name("piton-cluster-version").start(this::awaitHistoryAndVersion);
+        Thread.ofVirtual()
+            .name("piton-cluster-version")
+            .start(() -> BackgroundThreads.repeatUntilDone(this::awaitHistoryAndVersion));
   }
 
   private void awaitHistoryAndVersion() {
     try {
-      logClient.awaitHistoryAndVersion();
-    } catch (InterruptedException | PitonException _) {
+      while (true) {
+        try {
+          logClient.awaitHistoryAndVersion();
+          return;
+        } catch (PitonException _) {
+          Thread.sleep(Duration.ofMillis(100));
+        }
+      }
+    } catch (InterruptedException _) {
+
       // The store is closed.
     }
   }
@@ -228,9 +239,10 @@ final class ReplicatedStore implements Store {
         cause -> {
           // On a thread of its own, because the handler may close the store.
           if (firstFailure.compareAndSet(null, cause)) {
-            Thread.ofPlatform()
-                .name("piton-store-failure")
-                .start(() -> options.fatalErrorHandler().accept(cause));
+            BackgroundThreads.startThread(
+                Thread.ofPlatform()
+                    .name("piton-store-failure")
+                    .unstarted(() -> options.fatalErrorHandler().accept(cause)));
           }
         };
     try {

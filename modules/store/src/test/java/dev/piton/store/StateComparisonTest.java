@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -95,6 +96,27 @@ class StateComparisonTest extends ClusterTestBase {
           .hasMessageContaining("the snapshot lacks this store's " + kind);
       assertThatThrownBy(() -> compareWithPeer(other))
           .hasMessageContaining("store=other lacks this store's " + kind);
+    }
+  }
+
+  /** The lookups would show as a refusal, since the second snapshot is of another cluster. */
+  @Test
+  void looksUpNoUploadOfAStateThatIsOnlyADownloadedSnapshot() throws IOException {
+    cluster.delayReplica(1);
+    try (FakeCluster other = forkCluster()) {
+      Lands.uploadBlob(store, new byte[1]);
+      store.saveCheckpoint(directory.resolve("first"));
+      cluster
+          .getMachine(1)
+          .prepareReplacement(
+              directory.resolve("first"),
+              cluster.getMachine(0).getAppliedIndex(),
+              _ -> Stream.of());
+      cluster.getMachine(1).loadSnapshot(directory.resolve("first"));
+
+      verifySnapshot(other, 1);
+
+      assertThat(readRetainedFiles(1)).isEmpty();
     }
   }
 

@@ -35,7 +35,10 @@ class FetchMemoryTest {
         public void fetch(List<Want> wants, Consumer<StoredObject> sink) {
           requestPathLengths.add(
               wants.stream()
-                  .flatMap(want -> want instanceof Want.Walk walk ? walk.paths().toPaths().stream() : Stream.of())
+                  .flatMap(want ->
+                      want instanceof Want.Walk walk
+                          ? walk.paths().toPaths().stream()
+                          : Stream.of())
                   .mapToLong(path -> path.toString().length())
                   .sum());
           openStreamCount++;
@@ -51,8 +54,11 @@ class FetchMemoryTest {
   @ValueSource(ints = {0, 1, 40})
   void requestsForManyPathsOfWideDirectoryAreBounded(int cachedFileCount) {
     String[] paths =
-        IntStream.range(0, 12_000).mapToObj(index -> "wide/" + index + "n".repeat(200)).toArray(String[]::new);
-    Tip tip = origin.landFiles(Stream.of(paths).map(path -> FileEdit.writeText(path, path)).toList());
+        IntStream.range(0, 12_000)
+            .mapToObj(index -> "wide/" + index + "n".repeat(200))
+            .toArray(String[]::new);
+    Tip tip =
+        origin.landFiles(Stream.of(paths).map(path -> FileEdit.writeText(path, path)).toList());
     try (HostCache host = openHost(origin)) {
       for (int index = 0; index < cachedFileCount; index++) {
         fetchIds(host, createWalk(tip, paths[index * 293]));
@@ -95,7 +101,9 @@ class FetchMemoryTest {
         };
 
     try (HostCache host = HostCache.open(origin, CacheOptions.ofMemory(cacheBytes))) {
-      assertThat(ScopedValue.where(RequestContext.CURRENT, context).call(() -> fetchIds(host, walk))).isEqualTo(expected);
+      assertThat(
+              ScopedValue.where(RequestContext.CURRENT, context).call(() -> fetchIds(host, walk)))
+          .isEqualTo(expected);
     }
     assertThat(openCountsAtWaits).hasSize(8).containsOnly(0);
   }

@@ -266,7 +266,7 @@ final class ApiCall implements AdmissionRequest {
         exchange.closeRequestBody();
       }
       exchange.getResponseBody().finishBody();
-    } catch (IOException | RuntimeException | StackOverflowError e) {
+    } catch (IOException | RuntimeException | Error e) {
       failure = e;
     }
     Exception reported = ticket.findReportedFailure();

@@ -26,6 +26,10 @@ public final class NodeMetrics {
     new FileDescriptorMetrics().bindTo(registry);
     new UptimeMetrics().bindTo(registry);
     meters.addCounter(
+        "background.failures",
+        "Unexpected failures of background work",
+        () -> (double) ThreadFailures.getFailureCount());
+    meters.addCounter(
         "cpu.seconds",
         "Processor time of the node",
         () ->

@@ -31,7 +31,8 @@ class ResponseMemoryTest {
   @AfterEach
   void checkThatEverythingIsReleased() {
     requests.forEach(FakeRequest::abort);
-    waitUntil(() -> controller.getReservedBytes().values().stream().allMatch(bytes -> bytes.getAsLong() == 0));
+    waitUntil(() ->
+        controller.getReservedBytes().values().stream().allMatch(bytes -> bytes.getAsLong() == 0));
     controller.close();
   }
 
@@ -53,7 +54,9 @@ class ResponseMemoryTest {
         });
     waitUntil(() -> controller.getIdleCount() == 200);
 
-    assertThat(readReservedBytes("waiting")).isEqualTo((200 - restartCount.get()) * MIB).isBetween(MIB, 64 * MIB);
+    assertThat(readReservedBytes("waiting"))
+        .isEqualTo((200 - restartCount.get()) * MIB)
+        .isBetween(MIB, 64 * MIB);
     assertThat(readReservedBytes("response")).isZero();
     main.complete(true);
     assertThat(requests).allMatch(request -> request.workResult.join().isEmpty());
@@ -68,12 +71,18 @@ class ResponseMemoryTest {
           var _ = ticket.addBuffer(() -> MIB);
           ticket.expectResponseBytes(Long.MAX_VALUE);
         });
-    waitUntil(
-        () -> requests.stream().filter(request -> request.workResult.isDone()).count() + controller.getQueuedCount(LARGE) == 200);
+    waitUntil(() ->
+        requests.stream().filter(request -> request.workResult.isDone()).count()
+                + controller.getQueuedCount(LARGE)
+            == 200);
 
-    assertThat(readReservedBytes("waiting")).isEqualTo(controller.getQueuedCount(LARGE) * MIB).isBetween(MIB, 64 * MIB);
+    assertThat(readReservedBytes("waiting"))
+        .isEqualTo(controller.getQueuedCount(LARGE) * MIB)
+        .isBetween(MIB, 64 * MIB);
     assertThat(requests)
-        .anyMatch(request -> request.workResult.isDone() && request.workResult.join().orElse(null) == ErrorCode.OVERLOADED);
+        .anyMatch(request ->
+            request.workResult.isDone()
+                && request.workResult.join().orElse(null) == ErrorCode.OVERLOADED);
   }
 
   @Test

@@ -91,8 +91,7 @@ public record DraftCommand(
       ObjectTable table = storage.getObjects();
       TreeId parentRoot = table.readChangeset(requireNonNull(draft.parent())).root();
       Iterator<FileChange> files = draft.files().iterateFiles(table.createReader(objects));
-      DerivedTrees.checkRoot(draft, trees.applyChanges(table, parentRoot, files));
-      trees.finishEditing();
+      DerivedTrees.checkRoot(draft, trees.applyDraft(parentRoot, files));
     }
     return trees;
   }

@@ -28,6 +28,9 @@ public final class Admission {
   private static final int MAX_SHARED_FILE_COUNT =
       Math.clamp(Runtime.getRuntime().maxMemory() / 8 / 512, MAX_SMALL_FILE_COUNT, 1_000_000);
 
+  /** A write that stages its trees also holds an entry of 512 KiB, and that entry's encoding. */
+  private static final int STAGING_FILE_COUNT = 2048;
+
   private static final Duration SHARED_FILES_WAIT = Duration.ofSeconds(2);
 
   private final Semaphore sharedFiles = new Semaphore(MAX_SHARED_FILE_COUNT);
@@ -83,8 +86,14 @@ public final class Admission {
     if (fileCount <= MAX_UNCHARGED_FILE_COUNT) {
       return writes::release;
     }
+    int permitCount =
+        (int)
+            Math.min(
+                MAX_SHARED_FILE_COUNT,
+                fileCount
+                    + (fileCount > PreparedLand.MAX_SMALL_FILE_COUNT ? STAGING_FILE_COUNT : 0));
     try {
-      if (!Deadline.after(SHARED_FILES_WAIT).acquirePermits(sharedFiles, (int) fileCount)) {
+      if (!Deadline.after(SHARED_FILES_WAIT).acquirePermits(sharedFiles, permitCount)) {
         throw counters.shedRequest(
             "the writes in progress are at their limit of " + MAX_SHARED_FILE_COUNT + " files");
       }
@@ -93,7 +102,7 @@ public final class Admission {
       throw e;
     }
     return () -> {
-      sharedFiles.release((int) fileCount);
+      sharedFiles.release(permitCount);
       writes.release();
     };
   }

@@ -131,8 +131,7 @@ public final class DraftWriter {
         hasStagedTrees
             ? TreeEditor.applyChanges(
                 storage.getObjects(), baseRoot, files.iterator(), (tree, _) -> staging.accept(tree))
-            : trees.applyChanges(storage.getObjects(), baseRoot, files.iterator());
-    trees.finishEditing();
+            : trees.applyDraft(baseRoot, files.iterator());
     Text message = Text.create(change.message(), staging);
     logClient.getFence().getWritePolicy().redactions().checkMessage(message);
     Text requiredPaths = Text.fromPaths(change.listRequiredPaths(files), staging);

@@ -58,6 +58,12 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
    */
   private final ReentrantLock applyLock = new ReentrantLock(true);
 
+  /** Until then, a loaded snapshot is this store's own. */
+  private volatile boolean hasPreparedDownload;
+
+  /** The applied index of the last peer's snapshot that was loaded since the start, or -1. */
+  private volatile long downloadedIndex = -1;
+
   private volatile OptionalLong leaderTerm = OptionalLong.empty();
 
   /** Published after the records that it summarizes, such as a collection's deletions. */
@@ -134,12 +140,18 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
     // Read first, so that an entry that is applied meanwhile counts as unapplied.
     long appliedIndex = getAppliedIndex();
     if (appliedIndex < lastDataIndex) { // Otherwise the snapshot would not be loaded.
-      StateComparison.compareWithSnapshot(storage, directory);
+      // A state that is only a peer's snapshot has no write of its own. While this store looked up
+      // each of its records, the leader's log would pass the new snapshot too.
+      boolean isOwnState = appliedIndex != downloadedIndex;
+      StateComparison.compareWithSnapshot(storage, directory, isOwnState);
       boolean hasRetainedEntry =
           LoggedWrites.retainEntries(
               storage.getRetainedDirectory(), directory, log.streamEntriesAfter(appliedIndex));
       // Such an entry may refer to an upload of any age.
-      WriteRetention.retainUploads(storage, directory, hasRetainedEntry);
+      if (isOwnState || hasRetainedEntry) {
+        WriteRetention.retainUploads(storage, directory, hasRetainedEntry);
+      }
+      hasPreparedDownload = true;
     }
   }
 
@@ -287,6 +299,7 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
     applyLock.lock();
     try {
       storage.loadSnapshot(directory);
+      downloadedIndex = hasPreparedDownload ? getAppliedIndex() : -1;
       summary = readSummary();
       history.resetState(getAppliedIndex(), formatFingerprint(storage.getMain().readTip()));
     } finally {

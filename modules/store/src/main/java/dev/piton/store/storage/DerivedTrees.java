@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The trees that consecutive changesets create. They are written in the background as they appear,
@@ -29,6 +30,14 @@ public final class DerivedTrees {
   private static final long MAX_HEAP_BYTES = 32L << 20;
   private static final int WRITE_TREE_COUNT = 64;
 
+  /** For the trees of all drafts together, of which thousands may be in progress. */
+  private static final long MAX_DRAFTS_BYTES = Runtime.getRuntime().maxMemory() / 16;
+
+  /** What a draft may hold beyond that before it waits for its writes. */
+  private static final long MAX_EXCESS_BYTES = 32 << 10;
+
+  private static final AtomicLong DRAFTS_BYTES = new AtomicLong();
+
   /** A changeset's files, applied ahead of time to {@code base}. Every replica has both roots. */
   public record StagedEdit(TreeId base, TreeId root) {}
 
@@ -38,9 +47,47 @@ public final class DerivedTrees {
   private final List<CompletableFuture<Void>> writes = new ArrayList<>();
   private List<StoredObject> unwrittenTrees = new ArrayList<>();
   private long heapBytes;
+  private boolean isDraft;
 
   public DerivedTrees(Storage storage) {
     this.storage = storage;
+  }
+
+  /**
+   * Returns the root of a draft, and finishes the editing. The trees are charged to the budget of
+   * all drafts, and dropped once they are written, long before the draft's entry is applied.
+   */
+  public TreeId applyDraft(TreeId root, Iterator<FileChange> files) {
+    isDraft = true;
+    TreeId newRoot;
+    try {
+      newRoot = applyChanges(storage.getObjects(), root, files);
+      finishEditing();
+    } catch (RuntimeException | Error e) {
+      DRAFTS_BYTES.addAndGet(-heapBytes);
+      throw e;
+    }
+    CompletableFuture<Void> written = combineWrites().whenComplete((_, _) -> dropTrees());
+    writes.clear();
+    writes.add(written);
+    if (DRAFTS_BYTES.get() > MAX_DRAFTS_BYTES) {
+      awaitWrites();
+    }
+    return newRoot;
+  }
+
+  private void dropTrees() {
+    newTrees.clear();
+    replacedIds.clear();
+    if (isDraft) {
+      DRAFTS_BYTES.addAndGet(-heapBytes);
+    }
+    heapBytes = 0;
+  }
+
+  /** Returns whether any tree is in memory. For a thread that has awaited the writes. */
+  boolean holdsTrees() {
+    return !newTrees.isEmpty();
   }
 
   /** Returns the root after {@code files}. {@code source} supplies the trees that are not new. */
@@ -121,14 +168,14 @@ public final class DerivedTrees {
   private void addTree(StoredObject object, Tree tree) {
     newTrees.put((TreeId) object.id(), tree);
     unwrittenTrees.add(object);
-    heapBytes += tree.estimateHeapBytes();
-    if (heapBytes >= MAX_HEAP_BYTES) {
+    long treeBytes = tree.estimateHeapBytes();
+    heapBytes += treeBytes;
+    boolean isOverBudget = isDraft && DRAFTS_BYTES.addAndGet(treeBytes) > MAX_DRAFTS_BYTES;
+    if (heapBytes >= (isOverBudget ? MAX_EXCESS_BYTES : MAX_HEAP_BYTES)) {
       startWrite();
       awaitWrites();
       writes.clear();
-      newTrees.clear();
-      replacedIds.clear();
-      heapBytes = 0;
+      dropTrees();
     } else if (unwrittenTrees.size() >= WRITE_TREE_COUNT) {
       startWrite();
     }

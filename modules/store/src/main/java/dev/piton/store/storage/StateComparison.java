@@ -71,12 +71,19 @@ public final class StateComparison {
   private StateComparison() {}
 
   /** Throws {@link MissingWriteException} unless {@code snapshot} can replace {@code storage}. */
-  public static void compareWithSnapshot(Storage storage, Path snapshot) throws IOException {
+public static void compareWithSnapshot(Storage storage, Path snapshot) throws IOException {
+compareWithSnapshot(storage, snapshot, true);
+}
+
+/** Without {@code includesAllWrites} it skips the drafts and uploads, whose number has no bound. */
+  public static void compareWithSnapshot(Storage storage, Path snapshot, boolean includesAllWrites)
+      throws IOException {
     try (Database copy = Database.openReadOnly(snapshot, _ -> {})) {
       compareStates(
           storage.getDatabase(),
           new SnapshotCopy(copy, storage.getUploads().readCollectionCount()),
-          "the snapshot");
+          "the snapshot",
+          includesAllWrites);
     }
   }
 
@@ -92,7 +99,7 @@ public final class StateComparison {
       if (database.readValue(Column.MAIN, Keys.VERSION) == null) {
         return OptionalLong.of(0); // Nothing was flushed.
       }
-      compareStates(database, new PeerCopy(peer), "store=" + peerName);
+      compareStates(database, new PeerCopy(peer), "store=" + peerName, true);
       return OptionalLong.of(new MainTable(database).readAppliedIndex());
     } catch (IOException e) {
       if (isReadable.get()) {
@@ -102,22 +109,24 @@ public final class StateComparison {
     }
   }
 
-  private static void compareStates(Database database, Copy copy, String copyName)
-      throws IOException {
+  private static void compareStates(
+      Database database, Copy copy, String copyName, boolean includesAllWrites) throws IOException {
     Optional<String> missingWrite;
     try {
       Tip tip = new MainTable(database).readTip();
       missingWrite =
           !copy.hasLand(tip)
               ? Optional.of("changeset=" + tip.changeset())
-              : streamDrafts(database)
-                  .gather(Gatherers.windowFixed(DraftService.MAX_STATUS_COUNT))
-                  .flatMap(drafts -> describeMissingDrafts(drafts, copy))
-                  .findFirst()
-                  .or(() -> describeMissingRef(database, copy))
-                  .or(() ->
-                      copy.findMissingUpload(openUploads(database).streamUploads())
-                          .map(upload -> "upload " + upload.id().describe()));
+              : !includesAllWrites
+                  ? describeMissingRef(database, copy)
+                  : streamDrafts(database)
+                      .gather(Gatherers.windowFixed(DraftService.MAX_STATUS_COUNT))
+                      .flatMap(drafts -> describeMissingDrafts(drafts, copy))
+                      .findFirst()
+                      .or(() -> describeMissingRef(database, copy))
+                      .or(() ->
+                          copy.findMissingUpload(openUploads(database).streamUploads())
+                              .map(upload -> "upload " + upload.id().describe()));
     } catch (PitonException e) {
       throw new IOException("cannot compare with " + copyName + ": " + e.getMessage(), e);
     }

@@ -50,7 +50,9 @@ class CheckoutMemoryTest {
     }
 
     checkOutConcurrently(
-        36, index -> Map.of("assets" + index % 12 + "/file", contents.get(index % 12)), index -> List.of("assets" + index % 12));
+        36,
+        index -> Map.of("assets" + index % 12 + "/file", contents.get(index % 12)),
+        index -> List.of("assets" + index % 12));
   }
 
   @Test
@@ -76,7 +78,10 @@ class CheckoutMemoryTest {
     }
 
     List<CompletableFuture<Integer>> statuses =
-        Stream.generate(() -> host.startRequest("GET", "/v1/archive?path=deep", new byte[0]).thenApply(HttpResponse::statusCode).exceptionally(_ -> 429))
+        Stream.generate(() ->
+                host.startRequest("GET", "/v1/archive?path=deep", new byte[0])
+                    .thenApply(HttpResponse::statusCode)
+                    .exceptionally(_ -> 429))
             .limit(6)
             .toList();
 
@@ -91,7 +96,9 @@ class CheckoutMemoryTest {
 
   /** A slow machine may refuse some jobs. */
   private static void checkOutConcurrently(
-      int jobCount, IntFunction<Map<String, String>> expectedFiles, IntFunction<List<String>> paths) {
+      int jobCount,
+      IntFunction<Map<String, String>> expectedFiles,
+      IntFunction<List<String>> paths) {
     List<Path> workspaces = Stream.generate(CLUSTER::allocatePath).limit(jobCount).toList();
     List<RunningCommand> jobs = new ArrayList<>();
     for (Path workspace : workspaces) {
@@ -104,7 +111,8 @@ class CheckoutMemoryTest {
               .start());
     }
 
-    List<Integer> exitCodes = jobs.stream().map(RunningCommand::waitForExit).map(CommandResult::exitCode).toList();
+    List<Integer> exitCodes =
+        jobs.stream().map(RunningCommand::waitForExit).map(CommandResult::exitCode).toList();
 
     assertThat(exitCodes).contains(0).isSubsetOf(0, 4);
     for (int index = 0; index < jobCount; index++) {
@@ -112,7 +120,8 @@ class CheckoutMemoryTest {
       if (exitCodes.get(index) == 0) {
         expectedFiles
             .apply(index)
-            .forEach((path, content) -> assertThat(workspace.resolve(path)).hasBinaryContent(content.getBytes(UTF_8)));
+            .forEach((path, content) ->
+                assertThat(workspace.resolve(path)).hasBinaryContent(content.getBytes(UTF_8)));
       } else {
         assertThat(workspace).doesNotExist();
       }
