@@ -43,7 +43,7 @@ public final class Walker implements Consumer<StoredObject> {
   private static final int MAX_UNCHARGED_STEP_COUNT = 4096;
 
   /** With its entry, in each of the walkers of a request. */
-  private static final int STEP_HEAP_BYTES = 400;
+  private static final int STEP_HEAP_BYTES = 200;
 
   private final int wantCount;
   private final Deque<WalkStep> steps = new ArrayDeque<>();

@@ -102,9 +102,9 @@ public final class AdmissionController implements AutoCloseable {
     requestMemory = createBudget("request", requestBytes, requestBytes, pool);
     uploadMemory = createOvercommittedBudget("upload", requestBytes);
 
-    chunkMemory = createChunkBudget("chunk");
-    missChunkMemory = createChunkBudget("miss_chunk");
-    largeChunkMemory = createChunkBudget("large_chunk");
+    chunkMemory = createChunkBudget("chunk", 3 * responseBytes / 4);
+    missChunkMemory = createChunkBudget("miss_chunk", 3 * responseBytes / 4);
+    largeChunkMemory = createChunkBudget("large_chunk", 3 * responseBytes / 2);
     waitingMemory = createOvercommittedBudget("waiting", requestBytes);
     comparisonMemory =
         new MemoryBudget(
@@ -157,8 +157,7 @@ public final class AdmissionController implements AutoCloseable {
   /**
    * Its waiters fill the pool with their other reservations, so its guarantee covers one holder.
    */
-  private MemoryBudget createChunkBudget(String name) {
-    long capacityBytes = 3 * limits.responseMemoryBytes() / 4;
+  private MemoryBudget createChunkBudget(String name, long capacityBytes) {
     HeapPool.Share share =
         pool.addOvercommittedShare(
             Math.max(capacityBytes, HeapPool.GUARANTEED_DIVISOR * ChunkMemory.SIZE_BYTES));
