@@ -71,11 +71,13 @@ public final class StateComparison {
   private StateComparison() {}
 
   /** Throws {@link MissingWriteException} unless {@code snapshot} can replace {@code storage}. */
-public static void compareWithSnapshot(Storage storage, Path snapshot) throws IOException {
-compareWithSnapshot(storage, snapshot, true);
-}
+  public static void compareWithSnapshot(Storage storage, Path snapshot) throws IOException {
+    compareWithSnapshot(storage, snapshot, true);
+  }
 
-/** Without {@code includesAllWrites} it skips the drafts and uploads, whose number has no bound. */
+  /**
+   * Without {@code includesAllWrites} it skips the drafts and uploads, whose number has no bound.
+   */
   public static void compareWithSnapshot(Storage storage, Path snapshot, boolean includesAllWrites)
       throws IOException {
     try (Database copy = Database.openReadOnly(snapshot, _ -> {})) {

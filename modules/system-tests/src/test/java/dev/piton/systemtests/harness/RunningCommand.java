@@ -87,7 +87,9 @@ public final class RunningCommand implements AutoCloseable {
   @Override
   public void close() {
     // For a process that has ended, onExit would wait for whichever process has its id now.
-if (process.isAlive()) { process.destroyForcibly().onExit().join(); }
+    if (process.isAlive()) {
+      process.destroyForcibly().onExit().join();
+    }
     OPEN_COMMANDS.remove(this);
     try {
       FileOperations.deleteRecursively(streams);

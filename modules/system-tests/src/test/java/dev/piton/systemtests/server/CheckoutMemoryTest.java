@@ -86,8 +86,9 @@ class CheckoutMemoryTest {
             .toList();
 
     assertThat(statuses).map(CompletableFuture::join).isSubsetOf(200, 429);
-Polling.waitUntil("an idle host", () -> host.readMetric("reserved_bytes") == 0);
-assertThat(host.sendRequest("GET", "/v1/archive?path=deep", new byte[0]).statusCode()).isEqualTo(200);
+    Polling.waitUntil("an idle host", () -> host.readMetric("reserved_bytes") == 0);
+    assertThat(host.sendRequest("GET", "/v1/archive?path=deep", new byte[0]).statusCode())
+        .isEqualTo(200);
   }
 
   private String createText(int length) {
