@@ -1,5 +1,7 @@
 package dev.piton.bucket;
 
+import org.jspecify.annotations.Nullable;
+import java.nio.file.attribute.BasicFileAttributes;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.io.FileOperations;
@@ -21,8 +23,12 @@ import java.util.function.Predicate;
  * A file for each key. It never creates {@code root}: where a mount is absent, the files would go
  * to the local disk.
  */
-public record DirectoryBucket(Path root) implements Bucket {
+public record DirectoryBucket(Path root, @Nullable MountGuard guard) implements Bucket {
   private static final String PARTIAL_PREFIX = ".partial-";
+
+  public DirectoryBucket(Path root) {
+    this(root, null);
+  }
 
   @Override
   public void writeBytes(String key, byte[] content) throws IOException {
@@ -114,6 +120,9 @@ public record DirectoryBucket(Path root) implements Bucket {
   private Path resolveKey(String key) throws IOException {
     if (!Files.isDirectory(root)) {
       throw new IOException(this + " is not an existing directory");
+    }
+    if (guard != null) {
+      guard.checkMount();
     }
     return root.resolve(key);
   }

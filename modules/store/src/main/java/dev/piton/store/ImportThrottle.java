@@ -19,7 +19,8 @@ import java.util.function.LongSupplier;
 
 /**
  * Makes an import wait for the sealing of every store whose disk is low. An import writes faster
- * than a store seals, and a full disk leaves no space to seal in. Other writes never wait for it.
+ * than a store seals, and a full disk leaves no space to seal in. Other writes are only slowed, by a
+ * {@link WriteThrottle} at the rate that this class collects.
  * Thread-safe.
  */
 final class ImportThrottle {
@@ -27,6 +28,11 @@ final class ImportThrottle {
   private static final ServiceMethod<Boolean, Long> READ_LIMIT =
       new ServiceMethod<>(
           "packs.read-import-limit", ServiceCall.Kind.LONG_POLL, Codec.NONE, Codec.VARINT);
+
+  /** Returns the bytes per second that the store can take. A store of 0.7.0 lacks the method. */
+  private static final ServiceMethod<Boolean, Long> READ_RATE =
+      new ServiceMethod<>(
+          "packs.read-write-rate", ServiceCall.Kind.LONG_POLL, Codec.NONE, Codec.VARINT);
 
   /** A store that takes longer is ignored, like one that is down. */
   private static final Duration PEER_TIMEOUT = Duration.ofMillis(500);
@@ -42,6 +48,7 @@ final class ImportThrottle {
   private final LogClient logClient;
   private final Function<String, Repository> peers;
   private final LongSupplier ownLimit;
+  private final LongSupplier ownRate;
   private final Runnable commitEntry;
   private volatile Deadline nextCheck = Deadline.after(Duration.ZERO);
 
@@ -51,6 +58,7 @@ final class ImportThrottle {
       LogClient logClient,
       Function<String, Repository> peers,
       LongSupplier ownLimit,
+      LongSupplier ownRate,
       Runnable commitEntry) {
     this.commitEntry = commitEntry;
     this.nodeId = nodeId;
@@ -58,10 +66,12 @@ final class ImportThrottle {
     this.logClient = logClient;
     this.peers = peers;
     this.ownLimit = ownLimit;
+    this.ownRate = ownRate;
   }
 
   void addHandlers(ServiceRegistry registry) {
     registry.addHandler(READ_LIMIT, (_, _) -> ownLimit.getAsLong());
+    registry.addHandler(READ_RATE, (_, _) -> ownRate.getAsLong());
   }
 
   /** On the leader, throws OVERLOADED if a store is still sealing after {@link #WAIT_TIMEOUT}. */
@@ -86,19 +96,28 @@ final class ImportThrottle {
     }
   }
 
+  /** Returns the bytes per second that every responding store can take. */
+  long readLowestRate() {
+    return readMinimum(READ_RATE, ownRate);
+  }
+
   private long readLowestLimit() {
+    return readMinimum(READ_LIMIT, ownLimit);
+  }
+
+  private long readMinimum(ServiceMethod<Boolean, Long> method, LongSupplier ownValue) {
     List<CompletableFuture<Long>> calls =
         log.getStatus().voters().stream()
             .map(Voter::nodeId)
             .filter(id -> !id.equals(nodeId))
             .map(id ->
-                BlockingCalls.startCall(() -> READ_LIMIT.call(peers.apply(id), true))
+                BlockingCalls.startCall(() -> method.call(peers.apply(id), true))
                     .exceptionally(_ -> Long.MAX_VALUE))
             .toList();
     Deadline deadline = Deadline.after(PEER_TIMEOUT);
     return calls.stream()
         .filter(deadline::awaitCompletion)
         .mapToLong(CompletableFuture::join)
-        .reduce(ownLimit.getAsLong(), Math::min);
+        .reduce(ownValue.getAsLong(), Math::min);
   }
 }

@@ -1,5 +1,10 @@
 package dev.piton.store;
 
+import java.util.Comparator;
+import java.util.concurrent.Semaphore;
+import java.nio.file.Files;
+import java.util.function.Consumer;
+import dev.piton.store.archive.PackDownloads;
 import dev.piton.api.Deadline;
 import dev.piton.consensus.CorruptLogException;
 import dev.piton.consensus.ReplicatedLog;
@@ -39,12 +44,21 @@ final class PackScrubber implements AutoCloseable {
   private final SealedObjects sealed;
   private final ReplicatedLog log;
   private final StoreOptions options;
+  private final Consumer<SealedFile> uploadRequester;
+  private final Semaphore passRequests = new Semaphore(0);
   private final Thread thread =
       Thread.ofPlatform().name("piton-scrubber").daemon().unstarted(this::runLoop);
+  private volatile Deadline nextBucketScrub = Deadline.after(Duration.ZERO);
   private volatile int damagedFileCount;
   private volatile int damagedEvictedCount;
 
-  PackScrubber(SealedObjects sealed, ReplicatedLog log, StoreOptions options) {
+  /** {@code uploadRequester} asks the other stores to upload a file that the bucket has lost. */
+  PackScrubber(
+      SealedObjects sealed,
+      ReplicatedLog log,
+      StoreOptions options,
+      Consumer<SealedFile> uploadRequester) {
+    this.uploadRequester = uploadRequester;
     this.sealed = sealed;
     this.log = log;
     this.options = options;
@@ -56,12 +70,23 @@ final class PackScrubber implements AutoCloseable {
     return damagedFileCount + damagedEvictedCount;
   }
 
+  /** Ends the pause before the next pass. */
+  void requestPass() {
+    passRequests.release();
+  }
+
+  /** As {@link #requestPass}, and that pass reads the evicted packs too. */
+  void requestBucketPass() {
+    nextBucketScrub = Deadline.after(Duration.ZERO);
+    requestPass();
+  }
+
   private void runLoop() {
     Duration pause = FIRST_DELAY;
-    Deadline nextBucketScrub = Deadline.after(Duration.ZERO);
     while (!thread.isInterrupted()) {
       try {
-        Deadline.after(pause).sleepUntilExpired();
+        var _ = Deadline.after(pause).acquirePermits(passRequests, 1);
+        passRequests.drainPermits();
         long startNanos = System.nanoTime();
         scrubFiles();
         if (nextBucketScrub.isExpired() || damagedEvictedCount > 0) {
@@ -78,6 +103,7 @@ final class PackScrubber implements AutoCloseable {
   void scrubFiles() {
     List<SealedFile> files = new ArrayList<>(sealed.getCatalog().listFiles());
     Collections.shuffle(files); // A store that restarts often still reaches every file.
+    files.sort(Comparator.comparing(file -> Files.exists(sealed.getDirectory().resolve(file.name()))));
     int count = 0;
     for (SealedFile file : files) {
       PackCatalog catalog = sealed.getCatalog();
@@ -85,7 +111,7 @@ final class PackScrubber implements AutoCloseable {
           catalog.listFiles().contains(file)
               ? sealed.findDamage(catalog, file, PackScrubber::limitRate)
               : Optional.empty();
-      if (damage.isPresent()) {
+      if (damage.isPresent() && !repairFromBucket(file)) {
         count++;
         String message = "the scrub found damage: " + damage.get().getMessage();
         LOGGER.error("{}", message);
@@ -97,7 +123,17 @@ final class PackScrubber implements AutoCloseable {
     damagedFileCount = count;
   }
 
-  /** No store has another copy, so it can only report what it finds. */
+  private boolean repairFromBucket(SealedFile file) {
+    BucketOptions bucket = options.bucket();
+    return bucket != null
+        && PackDownloads.repairFile(
+            bucket.opener(),
+            file,
+            sealed.getDirectory(),
+            options.dataDirectory().resolve("downloading"));
+  }
+
+  /** A store that has not evicted a damaged file uploads it again, which the next pass sees. */
   void scrubEvictedFiles() throws IOException {
     List<SealedFile> files = new ArrayList<>(sealed.getCatalog().listEvictedFiles());
     Collections.shuffle(files);
@@ -116,6 +152,7 @@ final class PackScrubber implements AutoCloseable {
       } catch (CorruptDataException e) {
         LOGGER.error("the scrub found damage: {}", e.getMessage());
         damagedEvictedCount = Math.max(damagedEvictedCount, ++count);
+        uploadRequester.accept(file);
       }
       limitRate(file.sizeBytes());
     }

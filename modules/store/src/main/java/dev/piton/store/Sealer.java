@@ -61,6 +61,9 @@ final class Sealer implements AutoCloseable {
   /** A snapshot drops the log before the previous one, which followers and the bucket may lack. */
   private static final Duration SNAPSHOT_INTERVAL = Duration.ofSeconds(3);
 
+  /** On a low disk, sealing stops waiting for a derivation that has not advanced in this time. */
+  private static final Duration LOW_SPACE_DERIVATION_TIMEOUT = Duration.ofSeconds(5);
+
   private static final int STEPS_PER_SPACE_CHECK = 16;
   private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
 
@@ -82,6 +85,22 @@ final class Sealer implements AutoCloseable {
 
   /** The last routine pass has done all that was due through this sequence. */
   private volatile long settledSequence;
+
+  /** Whether it has work that will free space. */
+  private volatile boolean isFreeingSpace;
+
+  private final SealingStep sealingStep =
+      new SealingStep("sealing", RETRY_INTERVAL, this::checkNotClosed);
+  private final SealingStep evictionStep =
+      new SealingStep("eviction", RETRY_INTERVAL, this::checkNotClosed);
+  private final SealingStep reclamationStep =
+      new SealingStep("the return of space", RETRY_INTERVAL, this::checkNotClosed);
+  private final SealingStep copyStep =
+      new SealingStep("the copy of evicted content", POLL_INTERVAL, this::checkNotClosed);
+  private final SealingStep entryStep =
+      new SealingStep("a snapshot", POLL_INTERVAL, this::checkNotClosed);
+  private long lastDerivedSequence = -1;
+  private Deadline derivationDeadline = Deadline.after(Duration.ZERO);
 
   private final SealingPacer pacer = new SealingPacer(this::shouldPace);
   private long stepCount;
@@ -107,6 +126,7 @@ final class Sealer implements AutoCloseable {
   Sealer(
       Storage storage,
       StoreOptions options,
+      SealingSpace space,
       ReplicatedLog log,
       LogClient logClient,
       @Nullable FileConfirmation confirmation,
@@ -118,10 +138,10 @@ final class Sealer implements AutoCloseable {
     this.log = log;
     this.logClient = logClient;
     this.derivedSequence = derivedSequence;
-    this.space = new SealingSpace(storage, options);
+    this.space = space;
     this.planner =
         new RangePlanner(storage, RangePlanner.DEFAULT_MAX_WEIGHT, space.getMaxRangeBytes());
-    this.eviction = new Eviction(storage, confirmation, this::checkNotClosed);
+    this.eviction = new Eviction(storage, space, confirmation, this::checkNotClosed);
     thread.start();
   }
 
@@ -174,25 +194,31 @@ final class Sealer implements AutoCloseable {
         : Long.MAX_VALUE;
   }
 
-  private void sealDueRanges() throws IOException {
+  /** Returns the bytes per second that writes may add to this store. */
+  long readMaxWriteRate() {
+    return isFreeingSpace ? space.computeMaxWriteRate() : Long.MAX_VALUE;
+  }
+
+  private void sealDueRanges() {
+    boolean isSpaceLow = space.isLow();
+    copyStep.tryAction(isSpaceLow, eviction::keepTipsLocal);
     if (logClient.isLeader()
         && !isSnapshotFresh()
         && log.getStatus().appliedIndex() <= staleSnapshotIndex) {
-      commitEntry.run(); // A snapshot needs a new index, also on an idle cluster or a full disk.
+      // A snapshot needs a new index, also on an idle cluster or a full disk.
+      entryStep.tryAction(isSpaceLow, commitEntry::run);
     }
-    boolean isSpaceLow = space.isLow();
     if (isSpaceLow) { // Sealing needs space.
-
-      hasGarbage |=
-          space.measureSpareBytes() < space.getMaxRangeBytes() && nextGarbageCheck.isExpired();
+      if (space.isCritical()) {
+        hasGarbage |= nextGarbageCheck.isExpired();
+        copyStep.tryAction(true, () -> hasGarbage |= eviction.deleteOptionalCopies());
+      }
       freeSpace();
     }
     long recentSequence = logClient.getTip().sequence() - MAX_RECENT_CHANGESET_COUNT;
     OffsetDateTime recentTime = logClient.readTime().minus(MIN_AGE);
-    long maxSequence = Math.min(derivedSequence.getAsLong(), logClient.getTip().sequence());
-    sealRanges(
-        Math.clamp(CORE_COUNT / 8, 1, 4),
-        -1,
+    long maxSequence = chooseMaxSequence(isSpaceLow);
+    Supplier<Optional<SealedRange.Bounds>> plan =
         () ->
             requests.isEmpty()
                 ? isSpaceLow
@@ -202,34 +228,58 @@ final class Sealer implements AutoCloseable {
                         changeset ->
                             changeset.getLandedSequence() <= recentSequence
                                 || changeset.description().time().isBefore(recentTime))
-                : Optional.empty());
+                : Optional.empty();
+    boolean isSealed =
+        sealingStep.tryAction(
+            isSpaceLow, () -> sealRanges(Math.clamp(CORE_COUNT / 8, 1, 4), -1, plan));
     freeSpace();
-    eviction.keepTipsLocal();
-    if (!isSpaceLow || (!hasGarbage && isSnapshotFresh())) {
+    boolean isSettled = isSealed && !hasGarbage && isSnapshotFresh() && !eviction.isUploading();
+    isFreeingSpace = !isSettled;
+    if (isSettled || (isSealed && !isSpaceLow)) {
       settledSequence = maxSequence;
     }
   }
 
-  /** Eviction comes first, since a rewrite of RocksDB's files needs space. */
-  private void freeSpace() throws IOException {
-    try {
-      evictDueRanges();
-    } finally {
-      // On a low disk, the files that the last rewrite replaced must be gone first.
-      if (!isClosed
-          && hasGarbage
-          && storage.getSealed().getCatalog().getSealedSequence() > 0
-          && (isSnapshotFresh() || !space.isLow())) {
-        reclaimSpace(ROUTINE_GARBAGE_RATIO);
-      }
-      requestFreshSnapshot();
+  /** A derivation is slow in packs, so sealing waits for it unless the disk would fill. */
+  private long chooseMaxSequence(boolean isSpaceLow) {
+    long tipSequence = logClient.getTip().sequence();
+    long sequence = Math.min(derivedSequence.getAsLong(), tipSequence);
+    if (sequence != lastDerivedSequence || sequence == tipSequence) {
+      lastDerivedSequence = sequence;
+      derivationDeadline = Deadline.after(LOW_SPACE_DERIVATION_TIMEOUT);
     }
+    return isSpaceLow && (derivationDeadline.isExpired() || space.isCritical())
+        ? tipSequence
+        : sequence;
+  }
+
+  /** Eviction comes first, since a rewrite of RocksDB's files needs space. */
+  private void freeSpace() {
+    boolean isSpaceLow = space.isLow();
+    evictionStep.tryAction(isSpaceLow, this::evictDueRanges);
+    // On a low disk, the files that the last rewrite replaced must be gone first.
+    if (hasGarbage && (isSnapshotFresh() || !isSpaceLow)) {
+      reclamationStep.tryAction(
+          isSpaceLow,
+          () -> {
+            if (storage.getSealed().getCatalog().getSealedSequence() == 0) {
+              hasGarbage = false;
+            } else {
+              reclaimSpace(space.isCritical() ? COMPACTION_GARBAGE_RATIO : ROUTINE_GARBAGE_RATIO);
+            }
+          });
+    }
+    requestFreshSnapshot();
   }
 
   private void evictDueRanges() throws IOException {
-    if (eviction.evictDueRanges(
-        logClient.readTime(), space.isLow() && isSnapshotFresh() ? space.getMaxRangeBytes() : 0)) {
+    Eviction.Result result =
+        eviction.evictDueRanges(
+            logClient.readTime(),
+            space.isLow() && isSnapshotFresh() ? space.getMaxRangeBytes() : 0);
+    if (result != Eviction.Result.NOTHING) {
       staleSnapshotIndex = log.getStatus().appliedIndex();
+      hasGarbage |= result == Eviction.Result.PACKS_AND_COPIES;
     }
   }
 
@@ -249,8 +299,16 @@ final class Sealer implements AutoCloseable {
           request.sequence(),
           () -> planner.findRangeThrough(request.sequence()));
     }
-    eviction.evictRanges(request.sequence());
-    eviction.keepTipsLocal();
+    try {
+      eviction.evictRanges(request.sequence());
+      eviction.keepTipsLocal();
+    } finally { // The space of the loose copies returns without the bucket.
+      checkNotClosed();
+      reclaimAllSpace(request);
+    }
+  }
+
+  private void reclaimAllSpace(Request request) {
     storage.getGit().reclaimSpace(space.measureSpareBytes());
     boolean hasShrunk;
     do { // With little free space, one pass rewrites only the oldest files.
@@ -293,6 +351,7 @@ final class Sealer implements AutoCloseable {
       sealer.finishRanges();
       for (Optional<SealedRange.Bounds> next = plan.get(); next.isPresent(); next = plan.get()) {
         hasGarbage = true;
+        isFreeingSpace = true;
         sealer.sealRange(next.get(), next.get().throughSequence() == compactedSequence);
         LOGGER.info("sealed the history through sequence={}", next.get().throughSequence());
         if (next.get().throughSequence()
@@ -308,7 +367,7 @@ final class Sealer implements AutoCloseable {
 
   /** Returns whether the database has shrunk. */
   private boolean reclaimSpace(double maxGarbageRatio) {
-    hasGarbage = storage.reclaimSpace(maxGarbageRatio, space.measureSpareBytes());
+    hasGarbage = storage.reclaimSpace(maxGarbageRatio, space.measureWorkingBytes());
     nextGarbageCheck = Deadline.after(POLL_INTERVAL);
     if (hasGarbage) {
       staleSnapshotIndex = log.getStatus().appliedIndex();
@@ -350,9 +409,9 @@ final class Sealer implements AutoCloseable {
   private void checkStep() {
     pacer.pauseIfDue();
     checkNotClosed();
-    if (stepCount++ % STEPS_PER_SPACE_CHECK == 0 && space.measureSpareBytes() < 0) {
+    if (stepCount++ % STEPS_PER_SPACE_CHECK == 0 && space.measureWorkingBytes() < 0) {
       throw PitonException.overloaded(
-          "sealing needs free space beyond disk_reserve_bytes=" + options.diskReserveBytes());
+          "sealing needs free space beyond half of disk_reserve_bytes=" + options.diskReserveBytes());
     }
   }
 

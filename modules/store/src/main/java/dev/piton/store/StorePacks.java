@@ -1,5 +1,11 @@
 package dev.piton.store;
 
+import java.io.IOException;
+import dev.piton.store.archive.BucketFiles;
+import dev.piton.model.CorruptDataException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
 import dev.piton.api.Caller;
 import dev.piton.api.ClusterVersion;
 import dev.piton.api.Repository;
@@ -27,6 +33,7 @@ public final class StorePacks {
   private final Store store;
   private final SealedObjects sealed;
   private final LogClient logClient;
+  private final @Nullable BucketOptions bucket;
   private final Sealer sealer;
   private final PackScrubber scrubber;
   private final ImportThrottle importThrottle;
@@ -41,17 +48,18 @@ public final class StorePacks {
     this.store = store;
     this.sealed = storage.getSealed();
     this.logClient = logClient;
-    BucketOptions bucket = options.bucket();
+    bucket = options.bucket();
     FileConfirmation confirmation = null;
     if (bucket != null) {
       sealed.setEvictedPacks(new BucketPacks(bucket.opener()));
       confirmation = new FileConfirmation(bucket, options.nodeId(), store.getLog(), peers);
-      confirmation.addHandlers(store.getServices());
+      confirmation.addHandlers(store.getServices(), sealed);
     }
     sealer =
         new Sealer(
             storage,
             options,
+            new SealingSpace(storage, options),
             store.getLog(),
             logClient,
             bucket != null && bucket.evicts() ? confirmation : null,
@@ -64,9 +72,10 @@ public final class StorePacks {
             logClient,
             peers,
             sealer::readImportLimit,
+            sealer::readMaxWriteRate,
             store::commitEmptyEntry);
     importThrottle.addHandlers(store.getServices());
-    scrubber = new PackScrubber(sealed, store.getLog(), options);
+    scrubber = new PackScrubber(sealed, store.getLog(), options, confirmation == null ? _ -> {} : confirmation::requestRepair);
     store
         .getServices()
         .addHandler(
@@ -86,6 +95,36 @@ public final class StorePacks {
           "sequence=" + sequence + " is not on main, whose tip has sequence=" + tipSequence);
     }
     return sealer.requestCompaction(sequence, () -> COMMIT_ENTRY.call(store, caller, true));
+  }
+
+  /** Describes a pack or an index that is missing or has another size, and starts its repair. */
+  public Optional<String> findMissingFile() {
+    Optional<String> problem = sealed.findMissingFile();
+    problem.ifPresent(_ -> scrubber.requestPass());
+    return problem;
+  }
+
+  /**
+   * Reads the evicted packs from the bucket, and describes each damaged one to {@code problemSink}.
+   * Throws if the bucket is unreachable.
+   *
+   * @param stepListener runs before each file, and may throw to end the work
+   */
+  public void verifyEvictedFiles(Consumer<String> problemSink, Runnable stepListener)
+      throws IOException {
+    for (SealedFile file : sealed.getCatalog().listEvictedFiles()) {
+      stepListener.run();
+      if (bucket == null) {
+        problemSink.accept("this store has evicted packs, but no [bucket] in its configuration");
+        return;
+      }
+      try {
+        new BucketFiles(bucket.openForBackground()).verifyFile(file);
+      } catch (CorruptDataException e) {
+        problemSink.accept("the evicted file=" + file.name() + " is damaged: " + e.getMessage());
+        scrubber.requestBucketPass();
+      }
+    }
   }
 
   /** It never blocks. */

@@ -250,4 +250,31 @@ class ArchiveFaultTest extends ArchiveTestBase {
     assertThat(new BucketRestore(bucket, name, null).writeCheckpoint(target).sequence())
         .isEqualTo(2);
   }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leaderFillsTheGapOfAnAbsentMount(boolean beginsAgain) throws IOException {
+    landSegments(2);
+    Path root = directory.resolve("bucket");
+    bucket.isDown = true;
+    Files.move(root, directory.resolve("mounted"));
+    Files.createDirectory(root);
+    if (!beginsAgain) {
+      bucket.directory.writeBytes("histories/epoch-" + cluster.getLeader().getHistoryId(), new byte[1]);
+    }
+    landSegments(2);
+    waitUntil(() -> !beginsAgain || !listKeys("/checkpoints/").isEmpty());
+    bucket.isDown = true;
+    Files.move(root, directory.resolve("bare"));
+    Files.move(directory.resolve("mounted"), root);
+    landSegments(1);
+
+    waitUntil(() -> {
+      try {
+        return restore(null).equals(readLeaderState()) && restore(3L).tip().sequence() == 3;
+      } catch (IOException _) {
+        return false;
+      }
+    });
+  }
 }

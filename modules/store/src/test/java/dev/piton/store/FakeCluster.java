@@ -231,6 +231,26 @@ final class FakeCluster implements AutoCloseable {
         .forEach(replica -> stopStore(replica.index));
   }
 
+  static LogStatus createStatus(LogStatus.Role role, String leaderId, long snapshotIndex, List<Voter> voters) {
+      return new LogStatus(
+          role,
+          0,
+          leaderId,
+          0,
+          0,
+          0,
+          snapshotIndex,
+          voters,
+          List.of(),
+          0L,
+          0,
+          0,
+          true,
+          null,
+          List.of(),
+          false);
+  }
+
   private static <T> CompletableFuture<T> createFailure(Reason reason) {
     return CompletableFuture.failedFuture(new ConsensusException(reason, reason.name()));
   }
@@ -313,23 +333,7 @@ final class FakeCluster implements AutoCloseable {
     @Override
     public LogStatus getStatus() {
       LogStatus.Role role = index == leaderIndex ? LogStatus.Role.LEADER : LogStatus.Role.FOLLOWER;
-      return new LogStatus(
-          role,
-          0,
-          getLeaderId().orElseThrow(),
-          0,
-          0,
-          0,
-          0,
-          voters,
-          List.of(),
-          0L,
-          0,
-          0,
-          true,
-          null,
-          List.of(),
-          false);
+      return createStatus(role, getLeaderId().orElseThrow(), 0, voters);
     }
 
     @Override

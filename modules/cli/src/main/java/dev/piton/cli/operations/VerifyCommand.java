@@ -88,7 +88,7 @@ public final class VerifyCommand implements Subcommand {
           ExitCode.ERROR,
           "stores="
               + damagedNames
-              + " are damaged; replace their data from an intact store or a backup");
+              + " are damaged; replace their data from an intact store or a backup, and an evicted file from a replica of the bucket");
     }
     if (VerificationReport.haveDifferentStates(reports)) {
       throw new CommandException(

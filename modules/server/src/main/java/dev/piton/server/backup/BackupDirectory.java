@@ -38,6 +38,10 @@ import org.jspecify.annotations.Nullable;
 public final class BackupDirectory implements AutoCloseable {
   private static final String MANIFEST_NAME = "manifest";
   private static final String LOCK_NAME = "backup.lock";
+
+  /** A check has found a damaged file, so the next backup hashes all of them. */
+  private static final String DAMAGE_MARKER_NAME = "damaged";
+
   private static final String FILES_NAME = "files";
   private static final String PARTIAL_NAME = "partial";
 
@@ -92,6 +96,7 @@ public final class BackupDirectory implements AutoCloseable {
               .allMatch(BackupFile.SHA256.asMatchPredicate().or(PARTIAL_NAME::equals));
     }
     return name.equals(MANIFEST_NAME)
+        || (name.equals(DAMAGE_MARKER_NAME) && Files.exists(entry.resolveSibling(MANIFEST_NAME)))
         || Stream.of("lost+found", "." + MANIFEST_NAME, WORK_PREFIX, GENERATION_PREFIX)
             .anyMatch(name::startsWith);
   }
@@ -152,7 +157,7 @@ public final class BackupDirectory implements AutoCloseable {
         Files.createDirectories(
             directory.resolve(FILES_NAME),
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-    boolean isTrusted = BackupVerifier.isTrusted(previous);
+    boolean isTrusted = BackupVerifier.isTrusted(previous) && Files.notExists(directory.resolve(DAMAGE_MARKER_NAME));
     Set<String> intactFiles =
         isTrusted ? findUnmodifiedFiles(requireNonNull(previous), manifestFile) : new HashSet<>();
     for (String sha256 : listStoredFiles()) {
@@ -190,6 +195,9 @@ public final class BackupDirectory implements AutoCloseable {
     }
     boolean isFull = !isTrusted || BackupVerifier.isMostlyNew(manifest, requireNonNull(previous));
     String problem = findProblem(manifest, previous, isFull);
+    if (problem != null && isTrusted && findDamagedFile(manifest) != null && recordDamage()) {
+      return replaceBackup(client, previous, wasLatestVersion); // The store is not to blame.
+    }
     if (problem == null) {
       manifest =
           manifest.withFullCheckTime(
@@ -207,6 +215,7 @@ public final class BackupDirectory implements AutoCloseable {
       keepOlderVersion(previous, manifest);
     }
     manifest.write(manifestFile);
+    Files.deleteIfExists(directory.resolve(DAMAGE_MARKER_NAME));
     for (String sha256 : listStoredFiles()) {
       if (!referencedFiles.contains(sha256)) {
         Files.delete(getPath(sha256));
@@ -309,16 +318,42 @@ public final class BackupDirectory implements AutoCloseable {
   /** Returns the manifest, after checking every file against it. */
   private BackupManifest verifyBackup() throws IOException {
     BackupManifest manifest = BackupManifest.read(directory.resolve(MANIFEST_NAME));
+    String damage;
+    try {
+      damage = findDamagedFile(manifest);
+    } catch (IOException e) {
+      recordDamage();
+      throw e;
+    }
+    if (damage != null) {
+      recordDamage();
+      throw new IOException(damage);
+    }
+    return manifest;
+  }
+
+  private @Nullable String findDamagedFile(BackupManifest manifest) throws IOException {
     for (BackupFile file : manifest.files()) {
       Path path = getPath(file.sha256());
       if (!Files.exists(path)) {
-        throw new IOException("the backup is incomplete: file=" + path + " is missing");
+        return "the backup is incomplete: file=" + path + " is missing";
       }
       if (!BackupFile.hashFile(path).equals(file.sha256())) {
-        throw new IOException("the backup is damaged: file=" + path + " has another SHA-256");
+        return "the backup is damaged: file=" + path + " has another SHA-256";
       }
     }
-    return manifest;
+    return null;
+  }
+
+  /** Returns false if the directory is read-only. */
+  private boolean recordDamage() {
+    try {
+      FileOperations.syncPath(Files.write(directory.resolve(DAMAGE_MARKER_NAME), new byte[0]));
+      FileOperations.syncPath(directory);
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   /** Copies the checkpoint into the new directory {@code target}, and verifies what it copies. */

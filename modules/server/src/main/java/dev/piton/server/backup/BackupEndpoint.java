@@ -1,5 +1,6 @@
 package dev.piton.server.backup;
 
+import java.util.Optional;
 import dev.piton.api.Tip;
 import dev.piton.client.PitonClient;
 import dev.piton.client.protocol.Headers;
@@ -56,6 +57,11 @@ public final class BackupEndpoint {
   private void streamCheckpoint(Exchange exchange) throws IOException {
     BackupProtocol.Request request = exchange.readAdminBody(BackupProtocol.Request.class);
     var _ = store.readMain(); // Applies every write that was acknowledged before this request.
+    Optional<String> missingFile = store.getPacks().findMissingFile();
+    if (missingFile.isPresent()) {
+      throw PitonException.unavailable(
+          "the store is damaged, so back up another: " + missingFile.get());
+    }
     if (!permit.tryAcquire()) {
       throw PitonException.overloaded("another backup of this store is in progress");
     }

@@ -1,5 +1,6 @@
 package dev.piton.server.backup;
 
+import java.util.Optional;
 import dev.piton.client.PitonClient;
 import dev.piton.io.FileOperations;
 import dev.piton.model.PitonException;
@@ -83,7 +84,9 @@ public final class VerificationEndpoint {
         new Verification(
             Boolean.TRUE.equals(request.routine())
                 ? StorageVerifier.Scope.ROUTINE
-                : StorageVerifier.Scope.FULL);
+                : StorageVerifier.Scope.FULL,
+            // A store that asks before it deletes its own copy needs only the local files.
+            exchange.getCaller().scope().isAdmin());
     FutureTask<StorageVerifier.Summary> task = new FutureTask<>(verification);
     // A virtual thread would keep its carrier from other requests for minutes.
     Thread.ofPlatform().name("piton-verifier").daemon().start(task);
@@ -92,15 +95,20 @@ public final class VerificationEndpoint {
           ProgressLines.writeUntilDone(
               exchange,
               task,
-              () -> new VerificationReport(storeName, verification.checkCount, List.of(), null));
+              () -> new VerificationReport(storeName, verification.checkCount, List.of(), null, null));
       if (task.state() != Future.State.SUCCESS) {
-        throw new IllegalStateException("cannot verify store=" + storeName, task.exceptionNow());
+        String error = "the verification failed: " + task.exceptionNow().getMessage();
+        exchange.setOutcome(error);
+        ProgressLines.writeLine(
+            output,
+            new VerificationReport(storeName, verification.checkCount, List.of(), null, error));
+        return;
       }
       exchange.setOutcome("verified " + task.resultNow());
       ProgressLines.writeLine(
           output,
           new VerificationReport(
-              storeName, verification.checkCount, verification.problems, task.resultNow()));
+              storeName, verification.checkCount, verification.problems, task.resultNow(), null));
     } finally {
       verification.isCancelled = true;
     }
@@ -114,7 +122,10 @@ public final class VerificationEndpoint {
     private volatile boolean isCancelled;
     private final StorageVerifier.Scope scope;
 
-    Verification(StorageVerifier.Scope scope) {
+    private final boolean mayReadBucket;
+
+    Verification(StorageVerifier.Scope scope, boolean mayReadBucket) {
+      this.mayReadBucket = mayReadBucket;
       this.scope = scope;
     }
 
@@ -122,9 +133,18 @@ public final class VerificationEndpoint {
     public StorageVerifier.Summary call() throws IOException {
       try {
         boolean hasWholeEntries = awaitReplay();
+        Optional<String> missingFile = store.getPacks().findMissingFile();
+        if (missingFile.isPresent()) {
+          onProblem(missingFile.get());
+          return new StorageVerifier.Summary(0, 0, 0, 1, null, null, null);
+        }
         store.saveCheckpoint(
             StorageVerifier.getCheckpointDirectory(Files.createDirectories(workDirectory)));
-        return verifier.verifyCheckpoint(workDirectory, hasWholeEntries, scope, this);
+        StorageVerifier.Summary summary =
+            verifier.verifyCheckpoint(workDirectory, hasWholeEntries, scope, this);
+        return scope == StorageVerifier.Scope.FULL && mayReadBucket && summary.problemCount() == 0
+            ? verifyEvictedFiles(summary)
+            : summary;
       } finally {
         try {
           FileOperations.deleteRecursively(workDirectory);
@@ -132,6 +152,23 @@ public final class VerificationEndpoint {
           permit.release();
         }
       }
+    }
+
+    private StorageVerifier.Summary verifyEvictedFiles(StorageVerifier.Summary local)
+        throws IOException {
+      List<String> descriptions = new ArrayList<>();
+      store.getPacks().verifyEvictedFiles(descriptions::add, () -> onProgress(checkCount + 1));
+      descriptions.forEach(this::onProblem);
+      return descriptions.isEmpty()
+          ? local
+          : new StorageVerifier.Summary(
+              local.sequence(),
+              local.draftCount(),
+              local.objectCount(),
+              descriptions.size(),
+              null,
+              null,
+              local.afterSequence());
     }
 
     /** Returns false without a quorum, which a verification does not need. */

@@ -1,5 +1,6 @@
 package dev.piton.server.backup;
 
+import dev.piton.model.PitonException;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -17,12 +18,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param problems the first problems, in the last line only
  * @param summary null except in the last line
+ * @param error why the verification could not finish, in a last line without a summary
  */
 public record VerificationReport(
     String store,
     long checkCount,
     List<String> problems,
-    StorageVerifier.@Nullable Summary summary) {
+    StorageVerifier.@Nullable Summary summary,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String error) {
   static final String PATH = "/v1/verify";
 
   /**
@@ -45,12 +48,16 @@ public record VerificationReport(
       boolean isRoutine,
       LongConsumer progressSink)
       throws IOException {
-    return ProgressLines.readLastLine(
+    VerificationReport last = ProgressLines.readLastLine(
         client.openStream(caller, PATH, new Request(storeName, isRoutine ? true : null)),
         storeName,
         VerificationReport.class,
-        report -> report.summary() != null,
+        report -> report.summary() != null || report.error() != null,
         report -> progressSink.accept(report.checkCount()));
+    if (last.error() != null) {
+      throw PitonException.unavailable(last.error());
+    }
+    return last;
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.piton.server.store;
 
+import dev.piton.bucket.MountGuard;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.bucket.Bucket;
@@ -15,10 +16,17 @@ import org.jspecify.annotations.Nullable;
 /** Opens the bucket of a configuration on first use. Thread-safe. */
 public final class ConfiguredBucket implements BucketOptions.Opener {
   private final BucketConfig config;
+  private final @Nullable Path stateDirectory;
   private @Nullable S3Provider provider;
   private @Nullable Bucket bucket;
 
   public ConfiguredBucket(BucketConfig config) {
+    this(config, null);
+  }
+
+  /** {@code stateDirectory} is that of a store, which may write to the bucket. */
+  public ConfiguredBucket(BucketConfig config, @Nullable Path stateDirectory) {
+    this.stateDirectory = stateDirectory;
     this.config = config;
   }
 
@@ -26,9 +34,17 @@ public final class ConfiguredBucket implements BucketOptions.Opener {
   public synchronized Bucket openBucket() throws IOException {
     if (bucket == null) {
       Optional<Path> directory = config.findDirectory();
-      bucket = directory.isPresent() ? new DirectoryBucket(directory.get()) : openS3Bucket();
+      bucket = directory.isPresent() ? openDirectory(directory.get()) : openS3Bucket();
     }
     return bucket;
+  }
+
+  private Bucket openDirectory(Path root) {
+    return new DirectoryBucket(
+        root,
+        stateDirectory == null
+            ? null
+            : new MountGuard(root, stateDirectory.resolve("bucket-mount")));
   }
 
   private Bucket openS3Bucket() throws IOException {

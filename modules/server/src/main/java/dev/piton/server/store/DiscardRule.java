@@ -1,5 +1,6 @@
 package dev.piton.server.store;
 
+import java.util.OptionalInt;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.consensus.LogStatus;
@@ -20,6 +21,9 @@ import java.util.function.Supplier;
 
 /** Decides whether the other stores can replace a damaged store's state. Free of I/O. */
 final class DiscardRule {
+  /** After a restart of every store, an intact one may start later than the others. */
+  private static final int REPAIR_DELAY_SECONDS = 8;
+
   private DiscardRule() {}
 
   /**
@@ -149,5 +153,26 @@ final class DiscardRule {
             .filter(filter)
             .toList();
     return names.size() > voterNames.size() / 2 ? names : List.of();
+  }
+
+  /**
+   * Returns the number of seconds after which the witness {@code name} rebuilds its own database,
+   * if no peer has one and the witnesses are a majority. They start in the order of their names.
+   */
+  static OptionalInt findRepairDelay(
+      String name, List<NodeStatus> peers, Map<String, PeerState> witnesses) {
+    List<String> voterNames =
+        witnesses.values().stream()
+            .max(Comparator.comparing(PeerState::syncedPosition))
+            .map(latest -> latest.membership().voterIds())
+            .orElse(List.of());
+    List<String> otherNames = voterNames.stream().filter(witnesses::containsKey).toList();
+    return peers.stream().noneMatch(DiscardRule::hasCompleteState)
+            && voterNames.contains(name)
+            && otherNames.size() + 1 > voterNames.size() / 2
+        ? OptionalInt.of(
+            REPAIR_DELAY_SECONDS
+                * (1 + (int) otherNames.stream().filter(other -> other.compareTo(name) < 0).count()))
+        : OptionalInt.empty();
   }
 }

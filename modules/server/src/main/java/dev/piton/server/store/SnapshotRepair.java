@@ -1,5 +1,8 @@
 package dev.piton.server.store;
 
+import dev.piton.store.archive.BucketOptions;
+import org.jspecify.annotations.Nullable;
+import dev.piton.store.archive.PackDownloads;
 import dev.piton.consensus.CorruptLogException;
 import dev.piton.consensus.ReplicatedLogOptions;
 import dev.piton.consensus.jraft.Replica;
@@ -22,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * rebuilds the snapshot if that is not enough. After a crash at any step, a new repair completes
  * it.
  */
-record SnapshotRepair(ReplicatedLogOptions options, Path databaseFiles, Path workDirectory) {
+record SnapshotRepair(ReplicatedLogOptions options, Path databaseFiles, Path workDirectory, BucketOptions.@Nullable Opener bucket) {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotRepair.class);
 
   /** Closes the stopped {@code log} last, since it serves the repairs of other witnesses. */
@@ -34,6 +37,10 @@ record SnapshotRepair(ReplicatedLogOptions options, Path databaseFiles, Path wor
     long lastDataIndex = ReplicaFiles.readLastDataIndex(snapshot);
     FileOperations.createDirectory(snapshot);
     try {
+      if (bucket != null) { // Only it has the blobs of an evicted range, so none can be rebuilt.
+        PackDownloads.repairFiles(bucket, snapshot, workDirectory);
+        PackDownloads.repairFiles(bucket, databaseFiles, workDirectory);
+      }
       if (repairFiles(snapshot, lastDataIndex)) {
         log.close();
       } else {

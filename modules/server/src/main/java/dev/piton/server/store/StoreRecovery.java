@@ -1,5 +1,7 @@
 package dev.piton.server.store;
 
+import dev.piton.config.BucketConfig;
+import java.util.OptionalInt;
 import dev.piton.client.HttpTransport;
 import dev.piton.config.NodeConfig;
 import dev.piton.consensus.CorruptLogException;
@@ -83,7 +85,8 @@ public final class StoreRecovery {
   /**
    * Moves damaged state aside, so that the store starts empty and copies its peers. First waits for
    * the {@link DiscardRule}, as a {@link Witness} if its log is intact. If only witnesses can
-   * replace a damaged log, the database stays.
+   * replace a damaged log, the database stays. If every database is damaged, a witness rebuilds its
+   * own from its repaired snapshot and its log.
    *
    * @param configSource returns the configuration with the current peers
    */
@@ -93,8 +96,11 @@ public final class StoreRecovery {
       HttpTransport transport,
       CorruptLogException damage)
       throws IOException, InterruptedException {
+    BucketConfig bucket = configSource.get().bucket();
     try (StorePeers peers = new StorePeers(configSource.get(), transport);
-        Witness witness = new Witness(stateDirectory)) {
+        Witness witness =
+            new Witness(stateDirectory, bucket == null ? null : new ConfiguredBucket(bucket))) {
+      int waitSeconds = 0;
       for (int probeCount = 0; ; probeCount++) {
         NodeConfig config = configSource.get();
         peers.updatePeers(config);
@@ -147,6 +153,16 @@ public final class StoreRecovery {
                 findWitnesses(peerStates), readAppliedIndex(stateDirectory))) {
           moveLogAside(stateDirectory, damage);
           return;
+        }
+        OptionalInt delay =
+            DiscardRule.findRepairDelay(config.name(), statuses, findWitnesses(peerStates));
+        waitSeconds = delay.isPresent() ? waitSeconds + 1 : 0;
+        if (waitSeconds > delay.orElse(Integer.MAX_VALUE) && witness.hasIntactLog(options)) {
+          if (witness.prepareReplay(options)) {
+            moveDatabaseAside(stateDirectory, damage);
+            return;
+          }
+          waitSeconds = 0;
         }
         Thread.sleep(PROBE_INTERVAL);
       }
@@ -249,6 +265,24 @@ public final class StoreRecovery {
     new ReplicaFiles(target).moveSnapshotsIfReadable(source);
     LOG.error(
         "moved the damaged log to directory={}; keeping the database, since no peer has a current one",
+        target,
+        damage);
+  }
+
+  /** The store then loads its own snapshot, and applies its log. */
+  private static void moveDatabaseAside(Path stateDirectory, CorruptLogException damage)
+      throws IOException {
+    Path source =
+        StorageVerifier.getCheckpointDirectory(StoreSettings.getDatabaseDirectory(stateDirectory));
+    Path copy = allocateNumberedPath(getDamagedDirectory(stateDirectory));
+    FileOperations.createDirectory(copy);
+    FileOperations.createDirectory(StoreSettings.getDatabaseDirectory(copy));
+    Path target = StorageVerifier.getCheckpointDirectory(StoreSettings.getDatabaseDirectory(copy));
+    Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+    FileOperations.syncParent(target);
+    FileOperations.syncParent(source);
+    LOG.error(
+        "moved the damaged database to directory={}; rebuilding it from the snapshot and the log, since no peer has an intact one",
         target,
         damage);
   }

@@ -1,5 +1,6 @@
 package dev.piton.server.store;
 
+import dev.piton.store.archive.BucketOptions;
 import dev.piton.api.Deadline;
 import dev.piton.consensus.CommittedEntry;
 import dev.piton.consensus.CorruptLogException;
@@ -41,6 +42,7 @@ final class Witness implements AutoCloseable {
   private final Path retainedDirectory;
   private final Path repairDirectory;
   private final ReplicaFiles replicaFiles;
+  private final BucketOptions.@Nullable Opener bucket;
   private StatelessMachine machine = new StatelessMachine();
   private boolean isLogDamaged;
   private long commitIndex;
@@ -48,6 +50,11 @@ final class Witness implements AutoCloseable {
   private Deadline nextRepair = Deadline.after(Duration.ZERO);
 
   Witness(Path stateDirectory) {
+    this(stateDirectory, null);
+  }
+
+  Witness(Path stateDirectory, BucketOptions.@Nullable Opener bucket) {
+    this.bucket = bucket;
     databaseDirectory =
         StorageVerifier.getCheckpointDirectory(StoreSettings.getDatabaseDirectory(stateDirectory));
     replicaFiles = new ReplicaFiles(StoreSettings.getLogDirectory(stateDirectory));
@@ -103,19 +110,38 @@ final class Witness implements AutoCloseable {
   }
 
   /**
-   * A witness finds damage only when it leads and a follower needs its snapshot, so no other store
-   * may be able to send one. It serves its own records to other witnesses until it closes its log.
+   * It runs only when no other store may be able to send a snapshot. It serves its own records to other witnesses until it closes its log.
    */
-  private void repairSnapshot(ReplicatedLogOptions options, Replica stoppedLog) {
+  private boolean repairSnapshot(ReplicatedLogOptions options, Replica currentLog) {
     long startNanos = System.nanoTime();
     try {
-      new SnapshotRepair(options, databaseDirectory, repairDirectory)
-          .repairSnapshot(stoppedLog, commitIndex);
+      new SnapshotRepair(options, databaseDirectory, repairDirectory, bucket)
+          .repairSnapshot(currentLog, commitIndex);
+      return true;
     } catch (IOException e) {
       LOG.warn("the damaged store cannot repair its snapshot: {}", e.getMessage());
+      return false;
+    } finally {
+      // A repair reads the whole snapshot, and the store may not vote meanwhile.
+      nextRepair = Deadline.after(Duration.ofNanos(4 * (System.nanoTime() - startNanos)));
     }
-    // A repair reads the whole snapshot, and the store does not vote meanwhile.
-    nextRepair = Deadline.after(Duration.ofNanos(4 * (System.nanoTime() - startNanos)));
+  }
+
+  /**
+   * Returns whether its snapshot and its log can now replace the database. The log is then closed.
+   * It is for a cluster in which no store has an intact database to send.
+   */
+  boolean prepareReplay(ReplicatedLogOptions options) throws IOException {
+    Replica current = log;
+    if (current == null || machine.failure != null || !nextRepair.isExpired()) {
+      return false;
+    }
+    boolean isReady =
+        replicaFiles.findSnapshot().isPresent()
+            ? repairSnapshot(options, current)
+            : replicaFiles.hasWholeLog();
+    close(); // A repair may have closed it, and keepRunning starts it again.
+    return isReady;
   }
 
   @Override

@@ -319,6 +319,12 @@ record ArchivedHistory(Bucket bucket, String name) {
                         item.file().writeTo(encoder.writeVarint(item.uploadIndex()))));
   }
 
+  /** A later one counts too, since pruning may then have deleted {@code checkpoint}. */
+  boolean hasCheckpoint(Checkpoint checkpoint) throws IOException {
+    return bucket.findFirstKey(name + "/checkpoints").map(ArchivedHistory::parseNumber).orElse(0L)
+        >= checkpoint.index();
+  }
+
   /** Returns nothing for a checkpoint of 0.7.0. */
   Optional<ChangesetId> findCheckpointTip(Checkpoint checkpoint) throws IOException {
     return checkpoint.files().isEmpty()
@@ -403,9 +409,11 @@ record ArchivedHistory(Bucket bucket, String name) {
 
   long readLastPolicyVersion() throws IOException {
     long headVersion = readHead().policyVersion();
-    return Math.max(
-        headVersion,
-        bucket.findFirstKey(name + "/policies").map(ArchivedHistory::parseNumber).orElse(0L));
+    return Math.max(headVersion, findListedPolicyVersion());
+  }
+
+  long findListedPolicyVersion() throws IOException {
+    return bucket.findFirstKey(name + "/policies").map(ArchivedHistory::parseNumber).orElse(0L);
   }
 
   Policy readLastPolicy() throws IOException {

@@ -1,5 +1,8 @@
 package dev.piton.store.archive;
 
+import org.slf4j.Logger;
+import dev.piton.store.storage.SealedObjects;
+import org.slf4j.LoggerFactory;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -71,6 +74,17 @@ public final class FileConfirmation {
           new Codec<>(Request::writeTo, Request::readFrom),
           Codec.STRING);
 
+  /** A store of 0.7.0 lacks the method. */
+  private static final ServiceMethod<SealedFile, Boolean> REPAIR_FILE =
+      new ServiceMethod<>(
+          "bucket.repair-file",
+          ServiceCall.Kind.LONG_POLL,
+          new Codec<>(SealedFile::writeTo, SealedFile::readFrom),
+          Codec.NONE);
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(FileConfirmation.class);
+
+  private final Semaphore repairPermit = new Semaphore(1);
   private final BucketOptions options;
   private final String nodeId;
   private final ReplicatedLog log;
@@ -89,8 +103,54 @@ public final class FileConfirmation {
     this.peers = peers;
   }
 
-  public void addHandlers(ServiceRegistry registry) {
+  /** Returns the time after which an upload or a download of {@code sizeBytes} counts as hung. */
+  public static Duration computeTransferTimeout(long sizeBytes) {
+    return Duration.ofSeconds(20 + sizeBytes / (256 << 10));
+  }
+
+  public void addHandlers(ServiceRegistry registry, SealedObjects sealed) {
+    registry.addHandler(
+        REPAIR_FILE,
+        (_, file) -> {
+          sealed.getCatalog().listFiles().stream()
+              .filter(own -> own.sha256().equals(file.sha256()))
+              .findFirst()
+              .ifPresent(own -> startRepair(own, sealed.getDirectory()));
+          return true;
+        });
     registry.addHandler(CHECK_FILE, (_, request) -> pollCheck(request).name());
+  }
+
+  /** Asks the other voters to upload {@code file} again if they have it, and does not wait. */
+  public void requestRepair(SealedFile file) {
+    for (Voter voter : log.getStatus().voters()) {
+      try {
+        if (!voter.nodeId().equals(nodeId)) {
+          REPAIR_FILE.call(peers.apply(voter.nodeId()), file);
+        }
+      } catch (PitonException e) {
+        LOGGER.debug("store={} does not repair file={}", voter.nodeId(), file.name(), e);
+      }
+    }
+  }
+
+  /** The caller repeats its request, so one that arrives during another repair is dropped. */
+  private void startRepair(SealedFile file, Path directory) {
+    if (!repairPermit.tryAcquire()) {
+      return;
+    }
+    var _ =
+        BlockingCalls.startCall(() -> {
+              BucketFiles stored = new BucketFiles(options.openForBackground());
+              try {
+                stored.verifyFile(file);
+              } catch (CorruptDataException _) {
+                stored.uploadFile(file, directory);
+                LOGGER.warn("replaced the damaged key={} of the bucket", stored.getKey(file));
+              }
+              return file;
+            })
+            .whenComplete((_, _) -> repairPermit.release());
   }
 
   /** Returns once the bucket is confirmed to hold {@code files}, which are in {@code directory}. */
@@ -155,7 +215,12 @@ public final class FileConfirmation {
 
   private Result awaitCheck(String checkerId, Request request) {
     Result result = Result.PENDING;
+    Duration timeout = computeTransferTimeout(request.file().sizeBytes());
+    Deadline deadline = Deadline.after(timeout);
     while (result == Result.PENDING) {
+      if (deadline.isExpired()) {
+        throw PitonException.unavailable("its read of the bucket exceeds timeout=" + timeout);
+      }
       result =
           checkerId.equals(nodeId)
               ? pollCheck(request)

@@ -43,6 +43,11 @@ final class LogUploader {
   private volatile boolean hasBegun;
   private boolean needsNewRun;
   private long policyVersion;
+
+  /** The entries after it have no gap, and those through the second index were seen in a listing. */
+  private long runStartIndex;
+
+  private long checkedIndex;
   private ArchivedHistory.Head head = ArchivedHistory.Head.NONE;
   private Deadline nextHeadWrite = Deadline.after(Duration.ZERO);
   private volatile long runIndex;
@@ -86,6 +91,8 @@ final class LogUploader {
       runIndex = Math.max(checkpoint.index(), storage.getMain().findRestoredIndex().orElse(0));
       lastIndex = runIndex;
     }
+    runStartIndex = runIndex;
+    checkedIndex = lastIndex; // The first pass of the scrub checks the earlier entries.
     if (comparison.getVerdict() == ArchiveComparison.Verdict.UNPROVEN) {
       isDamaged = true;
       runIndex = storage.getMain().readAppliedIndex();
@@ -107,15 +114,38 @@ final class LogUploader {
     hasBegun = true;
   }
 
-  /** Returns false if the bucket has lost its name, or another leader has begun a later fork. */
+  /**
+   * Returns false if another leader has begun a later fork, or if the bucket has lost what this one
+   * wrote, as after a failover to a replica. It uploads lost entries again if the log has them.
+   */
   boolean isCurrent() throws IOException {
-    return !hasBegun || (history.hasName() && history.findLastFork().name().equals(history.name()));
+    if (!hasBegun) {
+      return true;
+    }
+    ArchivedHistory.Checkpoint last = checkpoint;
+    if (!history.hasName()
+        || !history.findLastFork().name().equals(history.name())
+        || (!last.files().isEmpty() && !history.hasCheckpoint(last))
+        || (policyVersion > 0 && history.findListedPolicyVersion() < policyVersion)) {
+      return false;
+    }
+    // The listing includes the last segment of the previous check, which a rollback would remove.
+    long afterIndex = Math.max(checkedIndex - 1, Math.max(runStartIndex, last.index()));
+    if (afterIndex < lastIndex && history.listChain(afterIndex).lastIndex() < lastIndex) {
+      long presentIndex = history.listChain(Math.max(runStartIndex, last.index())).lastIndex();
+      if (!repairEntries(presentIndex, lastIndex)) {
+        recordDamage();
+      }
+    }
+    checkedIndex = lastIndex;
+    return true;
   }
 
   /** The empty segment tells a restore that the entries before it are missing. */
   private void beginRun(long index) throws IOException {
     history.writeSegment(new ArchivedHistory.Segment(index, index, index), List.of());
     runIndex = Math.max(runIndex, index);
+    runStartIndex = index;
     lastIndex = index;
   }
 

@@ -97,8 +97,8 @@ final class OldLogScrubber {
       // The entries before a run were never uploaded, and an operator may delete the log's start.
       long presentIndex = Math.max(lastIndex, Math.max(segment.runIndex(), baseIndex));
       if (lastIndex > 0
-          && segment.afterIndex() > presentIndex
-          && !uploader.repairEntries(presentIndex, segment.afterIndex())) {
+          && !uploader.repairEntries(Math.max(lastIndex, baseIndex), segment.afterIndex())
+          && segment.afterIndex() > presentIndex) {
         logDamage("the bucket lacks the log entry with index=" + (presentIndex + 1));
         count++;
       }

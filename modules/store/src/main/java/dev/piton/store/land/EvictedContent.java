@@ -36,7 +36,7 @@ record EvictedContent(Storage storage, Uploader uploader) {
       land.change().files().forEach(edit -> caller.checkCanLand(edit.path()));
       uploadForChange(land.change());
     } else if (request.withoutBranch() instanceof LandRequest.OfDraft land) {
-      uploadBlobs(listUnlessAbsent(() -> listSupersededBlobs(caller, land.draft())));
+      uploadBlobs(listUnlessAbsent(() -> listDraftBlobs(caller, land.draft())));
     }
   }
 
@@ -52,13 +52,13 @@ record EvictedContent(Storage storage, Uploader uploader) {
     uploadBlobs(ids);
   }
 
-  /** Eviction keeps the content of open drafts only, and a superseded one can still land. */
-  private List<BlobId> listSupersededBlobs(Caller caller, ChangesetId top) {
+  /** Eviction keeps the content only of open drafts, and only while the disk has space. */
+  private List<BlobId> listDraftBlobs(Caller caller, ChangesetId top) {
     ObjectTable objects = storage.getObjects();
     List<BlobId> ids = new ArrayList<>();
     for (var header : DraftStack.readStack(objects::readChangeset, top).drafts()) {
       DraftIndex.Row row = storage.getDrafts().findRow(header.id());
-      if (row != null && row.state() == DraftState.SUPERSEDED) {
+      if (row != null && (row.state() == DraftState.OPEN || row.state() == DraftState.SUPERSEDED)) {
         header
             .changeset()
             .files()

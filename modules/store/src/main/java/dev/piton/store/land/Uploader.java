@@ -39,6 +39,9 @@ public final class Uploader {
   /** Stands for an object's id and its cost to apply, so that tiny objects fill an entry too. */
   private static final int OBJECT_OVERHEAD_BYTES = 256;
 
+  /** Stands for the changeset, the trees and the index records of a land or a draft. */
+  private static final int DERIVED_BYTES_PER_WRITE = 4 << 10;
+
   /** Applying so many objects takes about as long as replicating a full entry. */
   private static final int YIELDING_OBJECT_COUNT = 256;
 
@@ -54,6 +57,7 @@ public final class Uploader {
   private final LogClient logClient;
   private final DiskReserve diskReserve;
   private final StoreCounters counters;
+  private final WriteThrottle throttle;
   private final Semaphore window = new Semaphore(WINDOW_BYTES, true);
   private volatile Deadline yieldDeadline = Deadline.after(Duration.ZERO);
 
@@ -61,6 +65,11 @@ public final class Uploader {
     this.logClient = logClient;
     this.diskReserve = diskReserve;
     this.counters = counters;
+    this.throttle = new WriteThrottle(counters);
+  }
+
+  public WriteThrottle getThrottle() {
+    return throttle;
   }
 
   public BlobRef putBlob(BlobId id, InputStream content) {
@@ -145,6 +154,8 @@ public final class Uploader {
     List<StoredObject> commitBulk(int maxRemainderBytes) {
       if (sizeBytes > maxRemainderBytes) {
         proposeObjects();
+      } else if (maxRemainderBytes > 0) {
+        throttle.awaitAdmission(sizeBytes + DERIVED_BYTES_PER_WRITE);
       }
       proposals.forEach(proposal -> LogClient.awaitApplied(proposal, LogClient.COMMIT_TIMEOUT));
       return objects;
@@ -175,6 +186,7 @@ public final class Uploader {
 
     private void proposeObjects() {
       paceEntry();
+      throttle.awaitAdmission(sizeBytes);
       while (!proposals.isEmpty() && proposals.getFirst().isDone()) {
         LogClient.awaitApplied(proposals.removeFirst(), Duration.ZERO);
       }

@@ -24,6 +24,7 @@ final class Keys {
   static final byte[] RESTORED_HISTORY_ID = {'3', 'h'};
   static final byte[] CLUSTER_VERSION = {'V'};
   static final byte[] POLICY = {'A'};
+  static final byte[] LOOSE_COPY_PREFIX = {'3', 'c'};
   static final byte[] DRAFT_PREFIX = {'d'};
   static final byte[] CHANGE_PREFIX = {'C'};
   static final byte[] BACKLOG_PREFIX = {'b'};
@@ -85,6 +86,10 @@ final class Keys {
 
   static byte[] encodeGitCommit(GitCommitId commit) {
     return addPrefix(GIT_COMMIT_PREFIX, HexFormat.of().parseHex(commit.hex()));
+  }
+
+  static byte[] encodeLooseCopy(ObjectId id) {
+    return new Encoder().writeRaw(LOOSE_COPY_PREFIX).writeObjectId(id).toByteArray();
   }
 
   static byte[] encodeUpload(ObjectId id) {

@@ -175,6 +175,17 @@ public final class SealedObjects {
     }
   }
 
+  /** Describes a listed file that is missing or has another size. It reports no damage. */
+  public Optional<String> findMissingFile() {
+    PackCatalog source = getCatalog();
+    try {
+      source.checkFiles();
+      return Optional.empty();
+    } catch (CorruptLogException e) {
+      return isCurrent(source) ? Optional.ofNullable(e.getMessage()) : Optional.empty();
+    }
+  }
+
   /** Runs {@code saveRecords}, which creates {@code target}, and links the files that they list. */
   void saveCheckpoint(Path target, Runnable saveRecords) {
     filesLock.readLock().lock();

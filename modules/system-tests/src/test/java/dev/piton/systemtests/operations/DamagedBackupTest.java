@@ -1,5 +1,7 @@
 package dev.piton.systemtests.operations;
 
+import java.nio.file.attribute.FileTime;
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.io.FileOperations;
@@ -52,6 +54,27 @@ class DamagedBackupTest {
       assertRejected(cluster, store, backup, "main lacks changeset=");
 
       assertThat(backup.resolve("manifest")).hasContent(manifest);
+      cluster.createCommand("backup", "--verify", backup).runSuccessfully();
+    }
+  }
+
+  @Test
+  void backupRepairsTheDamageThatAVerificationReported() throws IOException {
+    try (TestCluster cluster = TestCluster.start("--stores", 1, "--regions", 1, "--hosts", 1)) {
+      String content = new Random(1).longs(10_000).boxed().toList().toString();
+      cluster.getApi().landFiles("large", Map.of("large", content));
+      Path backup = cluster.allocatePath();
+      cluster.createCommand("backup", backup).runSuccessfully();
+      Path largest =
+          Collections.max(
+              FileOperations.listDirectory(backup.resolve("files")),
+              Comparator.comparingLong(file -> file.toFile().length()));
+      Files.write(largest, new byte[(int) Files.size(largest)]);
+      Files.setLastModifiedTime(largest, FileTime.fromMillis(0));
+      cluster.createCommand("backup", "--verify", backup).run().assertExitCode(1);
+
+      cluster.createCommand("backup", backup).runSuccessfully();
+
       cluster.createCommand("backup", "--verify", backup).runSuccessfully();
     }
   }

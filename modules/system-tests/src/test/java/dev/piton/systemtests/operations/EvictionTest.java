@@ -1,5 +1,8 @@
 package dev.piton.systemtests.operations;
 
+import dev.piton.systemtests.harness.TestCommand;
+import dev.piton.io.FileOperations;
+import dev.piton.systemtests.harness.Polling;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -101,9 +104,12 @@ class EvictionTest {
         assertServed(api, draft, "2");
         assertThat(readFile(api, versions.get(0)).statusCode()).isEqualTo(503);
       }
-      cluster.createCommand("verify", "--full").runSuccessfully();
+      cluster.createCommand("verify").runSuccessfully();
+      assertThat(cluster.createCommand("verify", "--full").run().assertExitCode(4).stderr())
+          .contains("is not an existing directory");
 
       Files.move(absentBucket, bucket);
+      cluster.createCommand("verify", "--full").runSuccessfully();
       String blob = Digest.compute("3".getBytes(UTF_8)).toString();
       cluster
           .getApi()
@@ -115,6 +121,35 @@ class EvictionTest {
       for (TestNode store : cluster.getNodes("store")) {
         assertServed(cluster.getApi(store), "main", "3");
       }
+    }
+  }
+
+  @Test
+  void evictedPackIsReportedAndRepairedByAStoreThatStillHasIt() throws IOException {
+    Path bucket = scratch.getPath().resolve("bucket");
+    Path bucketFile =
+        Files.writeString(
+            scratch.getPath().resolve("bucket.toml"),
+            "[bucket]\nurl = \"file://" + bucket + "\"\nevict = true\n");
+    try (TestCluster cluster =
+        TestCluster.start("--regions", 1, "--hosts", 1, "--bucket", bucketFile)) {
+      List<String> versions = landVersions(cluster);
+      TestNode keeper = cluster.getNodes("store").getFirst();
+      TestNode evictor = cluster.getNodes("store").getLast();
+      Path configFile =
+          cluster.getDirectory().resolve("nodes").resolve(keeper.name()).resolve("node.toml");
+      String config = Files.readString(configFile).replace("evict = true", "evict = false");
+      restartStore(cluster, keeper, configFile, config);
+      cluster.createCommand("store", "compact").runSuccessfully();
+      for (Path file : FileOperations.listDirectory(bucket.resolve("files"))) {
+        Files.write(file, new byte[(int) Files.size(file)]);
+      }
+
+      TestCommand verification = cluster.createCommand("verify", "--full", evictor.name());
+      assertThat(verification.run().assertExitCode(1).getStdout()).contains("the evicted file=");
+
+      Polling.waitUntil("a repair", () -> verification.run().exitCode() == 0);
+      assertServed(cluster.getApi(evictor), versions.get(0), "0");
     }
   }
 

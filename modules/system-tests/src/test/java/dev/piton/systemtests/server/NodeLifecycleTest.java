@@ -251,8 +251,8 @@ class NodeLifecycleTest {
   }
 
   @Test
-  void clusterWhoseStoresAreAllDamagedDiscardsNothing() throws IOException {
-    cluster.getApi().landFiles("add", Map.of("file", "content"));
+  void clusterWhoseStoresAreAllDamagedRebuildsADatabaseFromItsLog() throws IOException {
+    String tip = cluster.getApi().landFiles("add", Map.of("file", "content"));
     List<TestNode> stores = cluster.getNodes("store");
     for (TestNode store : stores) {
       cluster.stopNode(store, Signal.KILL);
@@ -260,9 +260,13 @@ class NodeLifecycleTest {
     }
     stores.forEach(cluster::startNode);
     stores.forEach(store -> cluster.waitForLogMessage(store, "is damaged; waiting"));
-    assertThat(cluster.getApi().sendRequest("GET", "/v1/main", new byte[0]).statusCode())
-        .isEqualTo(503);
-    assertThat(stores).noneMatch(store -> Files.exists(store.dataDirectory().resolve("damaged")));
+
+    for (TestNode store : stores) {
+      cluster.waitUntilReady(store);
+      assertThat(cluster.getApi(store).readTip()).isEqualTo(tip);
+      assertThat(store.dataDirectory().resolve("damaged/1/database/current/CURRENT"))
+          .hasContent("damaged");
+    }
   }
 
   @Test

@@ -1,0 +1,77 @@
+package dev.piton.store.archive;
+
+import java.io.IOException;
+import dev.piton.bucket.RetryingBucket;
+import dev.piton.model.PitonException;
+import java.nio.channels.Channels;
+import dev.piton.io.FileOperations;
+import dev.piton.model.CorruptDataException;
+import java.nio.file.Files;
+import java.util.List;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import org.slf4j.Logger;
+import dev.piton.store.storage.SealedFile;
+import org.slf4j.LoggerFactory;
+import dev.piton.store.storage.CheckpointFiles;
+import java.nio.channels.FileChannel;
+/** Repairs the packs and indexes of a database from the bucket. */
+public final class PackDownloads {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PackDownloads.class);
+
+  private PackDownloads() {}
+
+  /** Repairs each damaged or missing file that the closed database in {@code directory} lists. */
+  public static void repairFiles(BucketOptions.Opener opener, Path directory, Path workDirectory) {
+    List<SealedFile> files;
+    try {
+      files = CheckpointFiles.readCatalog(directory).listFiles();
+    } catch (IOException | PitonException e) {
+      LOGGER.debug("cannot list the packs in directory={}", directory, e);
+      return;
+    }
+    for (SealedFile file : files) {
+      if (!isIntact(file, directory)) {
+        repairFile(opener, file, directory, workDirectory);
+      }
+    }
+  }
+
+  private static boolean isIntact(SealedFile file, Path directory) {
+    try {
+      return SealedFile.describeFile(directory.resolve(file.name()), _ -> {}).equals(file);
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  /**
+   * Returns whether {@code directory} has the intact {@code file} afterwards. It overwrites the
+   * file in place, which also repairs the snapshots that link it, and changes no intact byte.
+   */
+  public static boolean repairFile(
+      BucketOptions.Opener opener, SealedFile file, Path directory, Path workDirectory) {
+    Path download = workDirectory.resolve("download");
+    Path target = directory.resolve(file.name());
+    try {
+      try {
+        Files.createDirectories(workDirectory);
+        new BucketFiles(RetryingBucket.createForBackground(opener.openBucket()))
+            .downloadFile(file, download);
+        try (FileChannel output =
+            FileChannel.open(target, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+          Files.copy(download, Channels.newOutputStream(output));
+          output.truncate(file.sizeBytes()).force(true);
+        }
+        FileOperations.syncPath(directory);
+      } finally {
+        Files.deleteIfExists(download);
+      }
+    } catch (IOException | CorruptDataException e) {
+      LOGGER.warn("the bucket cannot repair file={}: {}", target, e.getMessage());
+      return false;
+    }
+    LOGGER.warn("replaced the damaged file={} with the bucket's copy", target);
+    return isIntact(file, directory);
+  }
+}
