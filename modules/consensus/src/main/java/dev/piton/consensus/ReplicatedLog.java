@@ -1,5 +1,6 @@
 package dev.piton.consensus;
 
+import java.util.OptionalLong;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -84,6 +85,14 @@ public interface ReplicatedLog extends AutoCloseable {
    */
   default boolean isDiverged() {
     return false;
+  }
+
+  /**
+   * Returns the last index that any voter had, if the recovery gate found a majority of them empty
+   * or declared lost. Committed entries after it may be lost. Contacts no peer.
+   */
+  default OptionalLong findIndexBeforeLoss() {
+    return OptionalLong.empty();
   }
 
   /** Returns the size of a snapshot that this replica needs and has no space for, or else 0. */

@@ -1,5 +1,6 @@
 package dev.piton.consensus.jraft;
 
+import java.util.OptionalLong;
 import com.alipay.sofa.jraft.core.State;
 import dev.piton.consensus.CommittedEntry;
 import dev.piton.consensus.ConsensusException;
@@ -428,6 +429,11 @@ public final class Replica implements ReplicatedLog {
         stateMachine.getSnapshotError(),
         raftNode.listDifferingPeers(),
         isDiverged());
+  }
+
+  @Override
+  public OptionalLong findIndexBeforeLoss() {
+    return gate.findIndexBeforeLoss();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.piton.consensus.recovery;
 
+import java.util.HashSet;
 import dev.piton.consensus.storage.LogPosition;
 import dev.piton.consensus.storage.RaftConfiguration;
 import java.util.Comparator;
@@ -59,6 +60,19 @@ record ProbeRound(
         .map(Map.Entry::getKey)
         .sorted()
         .toList();
+  }
+
+  /** Returns whether a log has survived, but the voters without one could have been a quorum. */
+  boolean hasLostQuorum() {
+    Set<String> emptyIds = new HashSet<>(lostPeerIds);
+    states.forEach((nodeId, state) -> {
+      if (state.lastPosition().index() == 0) {
+        emptyIds.add(nodeId);
+      } else {
+        emptyIds.remove(nodeId);
+      }
+    });
+    return getHighestPosition().index() > 0 && getMembership().isQuorum(emptyIds);
   }
 
   long getHighestTerm() {

@@ -1,5 +1,6 @@
 package dev.piton.consensus.recovery;
 
+import java.util.OptionalLong;
 import dev.piton.consensus.ReplicatedLog;
 import dev.piton.consensus.ReplicatedLogOptions;
 import dev.piton.consensus.Voter;
@@ -79,6 +80,7 @@ public final class RecoveryGate {
   private boolean hasSeenAllLogsLost;
   private volatile @Nullable LogPosition bound;
   private volatile boolean open;
+  private volatile OptionalLong indexBeforeLoss = OptionalLong.empty();
   private volatile List<String> awaitedPeerIds = List.of();
 
   public RecoveryGate(
@@ -107,6 +109,11 @@ public final class RecoveryGate {
 
   public boolean isOpen() {
     return open;
+  }
+
+  /** See {@link ReplicatedLog#findIndexBeforeLoss}. */
+  public OptionalLong findIndexBeforeLoss() {
+    return indexBeforeLoss;
   }
 
   public List<String> getAwaitedPeerIds() {
@@ -255,6 +262,9 @@ public final class RecoveryGate {
       return;
     }
     if (firstBound) {
+      if (first.hasLostQuorum()) {
+        indexBeforeLoss = OptionalLong.of(first.getHighestPosition().index());
+      }
       fence.fenceAllExcept(responderIds);
       replica.forfeitVote(second.getHighestTerm());
       prober.finishStart();

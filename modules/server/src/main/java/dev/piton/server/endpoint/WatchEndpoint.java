@@ -24,7 +24,11 @@ public final class WatchEndpoint {
   private final Repository repository;
   private final Queries queries;
   private final ServedHistory history;
-  private volatile @Nullable WatchPositions restoredPositions;
+
+  private record KnownPositions(HistoryId id, WatchPositions positions) {}
+
+  /** A store's history gets another id when main resumes from a minority. */
+  private volatile @Nullable KnownPositions restoredPositions;
 
   public WatchEndpoint(Repository repository, Queries queries, ServedHistory history) {
     this.repository = repository;
@@ -45,12 +49,14 @@ public final class WatchEndpoint {
     if (id.restoreTimeMillis() == 0) {
       return WatchPositions.of(id, Long.MAX_VALUE);
     }
-    WatchPositions positions = restoredPositions;
-    if (positions == null) {
-      positions = WatchPositions.of(id, new RestoreService(repository).readLastSharedSequence());
-      restoredPositions = positions;
+    KnownPositions known = restoredPositions;
+    if (known == null || !known.id().equals(id)) {
+      known =
+          new KnownPositions(
+              id, WatchPositions.of(id, new RestoreService(repository).readLastSharedSequence()));
+      restoredPositions = known;
     }
-    return positions;
+    return known.positions();
   }
 
   private void serveWatch(Exchange exchange) {

@@ -154,8 +154,7 @@ public final class Archiver implements AutoCloseable {
       uploader = null;
       term = currentTerm;
     }
-    HistoryId historyId = machine.getHistoryId();
-    if (currentTerm.isEmpty() || historyId.isNone()) {
+    if (currentTerm.isEmpty() || machine.getHistoryId().isNone()) {
       return;
     }
     LogUploader current = uploader;
@@ -171,7 +170,7 @@ public final class Archiver implements AutoCloseable {
     if (current == null) {
       current =
           new LogUploader(
-              ArchivedHistory.of(options.openForBackground(), options.epoch(), historyId),
+              ArchivedHistory.of(options.openForBackground(), options.epoch(), storage.getMain().readOriginalHistoryId()),
               log,
               storage,
               logClient::awaitReadIndex);

@@ -24,6 +24,7 @@ final class Keys {
   static final byte[] RESTORED_HISTORY_ID = {'3', 'h'};
   static final byte[] CLUSTER_VERSION = {'V'};
   static final byte[] POLICY = {'A'};
+  static final byte[] RESUMPTION = {'3', 'r'};
   static final byte[] LOOSE_COPY_PREFIX = {'3', 'c'};
   static final byte[] DRAFT_PREFIX = {'d'};
   static final byte[] CHANGE_PREFIX = {'C'};

@@ -117,10 +117,43 @@ public final class MainTable {
     return value == null ? OptionalLong.empty() : OptionalLong.of(new Decoder(value).readVarint());
   }
 
+  /** The last entry that gave the history a new id, and the id that it had before the first. */
+  private record Resumption(long index, HistoryId originalId) {}
+
+  private Optional<Resumption> findResumption() {
+    return Optional.ofNullable(database.readValue(Column.MAIN, Keys.RESUMPTION))
+        .map(value ->
+            Decoder.decodeAll(
+                value, input -> new Resumption(input.readVarint(), HistoryId.readFrom(input))));
+  }
+
+  /** Returns the index of the last entry that followed a loss of committed entries, or 0. */
+  public long readResumedIndex() {
+    return findResumption().map(Resumption::index).orElse(0L);
+  }
+
+  /** Returns the id from the creation or the last restore, which names the history in a bucket. */
+  public HistoryId readOriginalHistoryId() {
+    HistoryId current = readHistoryId(); // It is written after the record that keeps it.
+    return findResumption().map(Resumption::originalId).orElse(current);
+  }
+
+  /** Continues the history as {@code id}, whose sequences after {@code sharedSequence} are reused. */
+  public void recordResumption(WriteBuffer buffer, long index, long sharedSequence, HistoryId id) {
+    Encoder value = new Encoder().writeVarint(index);
+    readOriginalHistoryId().writeTo(value);
+    buffer.addRecord(Column.MAIN, Keys.RESUMPTION, value.toByteArray());
+    long sequence = Math.min(sharedSequence, findRestoredSequence().orElse(Long.MAX_VALUE));
+    buffer.addRecord(
+        Column.MAIN, Keys.RESTORED_SEQUENCE, new Encoder().writeVarint(sequence).toByteArray());
+    setHistoryId(buffer, id);
+  }
+
   /** Ends the history of the backup that has just been loaded. */
   public void recordRestore(WriteBuffer buffer) {
     Encoder source = new Encoder();
-    readHistoryId().writeTo(source);
+    readOriginalHistoryId().writeTo(source);
+    buffer.deleteRecord(Column.MAIN, Keys.RESUMPTION);
     buffer.addRecord(Column.MAIN, Keys.RESTORED_HISTORY_ID, source.toByteArray());
     setHistoryId(buffer, HistoryId.LEGACY);
     long sequence = findRestoredSequence().orElse(readTip().sequence());
