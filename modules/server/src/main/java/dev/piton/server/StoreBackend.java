@@ -102,7 +102,7 @@ final class StoreBackend implements Backend {
             config.bucket() == null
                 ? null
                 : new BucketOptions(
-                    new ConfiguredBucket(config.bucket()),
+                    new ConfiguredBucket(config.bucket(), stateDirectory),
                     config.epoch(),
                     config.bucket().evicts(),
                     config.bucket().findRetention()),

@@ -186,6 +186,7 @@ final class ReplicatedStore implements Store {
             logClient,
             peers,
             () -> Math.min(blameFollower.getDerivedSequence(), gitFollower.getDerivedSequence()));
+    uploader.getThrottle().setRateSource(packs.getImportThrottle()::readLowestRate);
     versionThread =
         Thread.ofVirtual()
             .name("piton-cluster-version")
