@@ -1217,6 +1217,10 @@ components:
           type: array
           description: 'On a region cache: the name, subject, state, sequence, release and age_millis of each recent report of a joined host.'
           items: {type: object}
+        problems:
+          type: array
+          description: 'What an operator should act on, apart from the other fields.'
+          items: {type: string}
         configured_epoch: {type: string, description: The epoch in the node's configuration.}
         history: {type: [string, 'null'], description: The id of the history that the node holds.}
         ready: {type: boolean}

@@ -110,7 +110,11 @@ public record ClusterStatus(
         observations.stream()
             .filter(node -> node.entry.role().equals(Role.STORE.getWireName()))
             .toList();
-    String layout = getVoterLayout(stores).describeTolerance();
+    String layout = getVoterLayout(stores).describeTolerance(
+            observations.stream()
+                .filter(node -> node.entry.role().equals(Role.CENTRAL.getWireName()))
+                .map(node -> node.entry.region())
+                .toList());
     if (nodes.stream().allMatch(node -> node.state().equals("stopped"))) {
       return new ClusterStatus(
           nodes, null, List.of("every node is stopped; run `piton cluster up`"), layout);
@@ -271,6 +275,7 @@ public record ClusterStatus(
                 : "not ready; its recovery waits for stores=" + awaitedStores);
       }
 
+      status.path("problems").forEach(problem -> problems.add(problem.asString()));
       if (status.path("below_disk_reserve").asBoolean(false)) {
         problems.add("its free disk space is below the reserve, at which a leader rejects writes");
       }

@@ -51,6 +51,10 @@ record Topology(
     return new StoreLayout(getStorePeers().stream().map(StorePeer::region).toList());
   }
 
+  List<Integer> listCentralRegions() {
+    return nodes.stream().filter(node -> node.role() == Role.CENTRAL).map(NodeSpec::region).toList();
+  }
+
   private List<StorePeer> getStorePeers() {
     return nodes.stream()
         .filter(node -> node.role() == Role.STORE)

@@ -1,5 +1,6 @@
 package dev.piton.config;
 
+import java.util.Set;
 import static java.util.stream.Collectors.joining;
 
 import java.util.Collection;
@@ -47,6 +48,15 @@ public record StoreLayout(List<Integer> regions) {
 
   public boolean spansRegions() {
     return listRegions().size() > 1;
+  }
+
+  /** As {@link #describeTolerance()}, for jobs that reach the stores through central caches. */
+  public String describeTolerance(Collection<Integer> centralRegions) {
+    Set<Integer> distinctRegions = Set.copyOf(centralRegions);
+    return spansRegions() && distinctRegions.size() == 1
+        ? "%s But every central cache is in %s, whose loss cuts the caches of all regions off from main."
+            .formatted(describeTolerance(), formatRegions(distinctRegions))
+        : describeTolerance();
   }
 
   /** Returns a few sentences for an operator. */

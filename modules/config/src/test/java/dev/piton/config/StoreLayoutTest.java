@@ -1,5 +1,8 @@
 package dev.piton.config;
 
+import org.junit.jupiter.api.Test;
+import java.util.List;
+import dev.piton.cli.Main;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,5 +43,14 @@ class StoreLayoutTest {
 
   private static StoreLayout parseLayout(String regions) {
     return new StoreLayout(regions.chars().mapToObj(digit -> digit - '0').toList());
+  }
+
+  @Test
+  void namesTheOnlyRegionWithCentralCaches() {
+    StoreLayout layout = new StoreLayout(List.of(0, 1, 2));
+
+    assertThat(layout.describeTolerance(List.of(1, 1)))
+        .contains("every central cache is in region 1");
+    assertThat(layout.describeTolerance(List.of(0, 1))).isEqualTo(layout.describeTolerance());
   }
 }

@@ -119,6 +119,9 @@ public interface ReplicatedLog extends AutoCloseable {
     return Optional.empty();
   }
 
+  /** Makes later snapshots keep the last 128 MiB of the entries after {@code index} in the log. */
+  default void retainEntriesAfter(long index) {}
+
   /** Saves a snapshot soon, if an entry has been applied since the last. */
   default void requestSnapshot() {}
 

@@ -16,7 +16,7 @@ import java.util.TreeMap;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
-import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
@@ -41,7 +41,7 @@ public final class S3BucketProvider implements S3Provider {
         settings.endpoint() != null
             ? settings.endpoint()
             : URI.create("https://s3." + settings.region() + ".amazonaws.com");
-    AwsCredentials credentials = readCredentials(settings.credentialsFile());
+    FileCredentials credentials = new FileCredentials(settings.credentialsFile());
     String description =
         "bucket.url=%s at bucket.endpoint=%s, with bucket.credentials_file=%s"
             .formatted(settings.url(), endpoint, settings.credentialsFile());
@@ -50,7 +50,7 @@ public final class S3BucketProvider implements S3Provider {
           S3Client.builder()
               .endpointOverride(endpoint)
               .region(Region.of(settings.region()))
-              .credentialsProvider(StaticCredentialsProvider.create(credentials))
+              .credentialsProvider(credentials)
               .defaultsMode(DefaultsMode.STANDARD)
               .dualstackEnabled(false)
               .fipsEnabled(false)
@@ -80,6 +80,33 @@ public final class S3BucketProvider implements S3Provider {
       return new S3Bucket(client, settings.url(), description);
     } catch (SdkException e) {
       throw new IOException(description + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Follows a replaced file, since keys are rotated and session tokens expire. Thread-safe. */
+  private static final class FileCredentials implements AwsCredentialsProvider {
+    private static final long READ_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+
+    private final Path file;
+    private volatile AwsCredentials current;
+    private volatile long readNanos = System.nanoTime();
+
+    FileCredentials(Path file) throws IOException {
+      this.file = file;
+      current = readCredentials(file);
+    }
+
+    @Override
+    public AwsCredentials resolveCredentials() {
+      if (System.nanoTime() - readNanos >= READ_INTERVAL_NANOS) {
+        readNanos = System.nanoTime();
+        try {
+          current = readCredentials(file);
+        } catch (IOException _) {
+          // The file may be half written. The bucket refuses the earlier keys once they are invalid.
+        }
+      }
+      return current;
     }
   }
 

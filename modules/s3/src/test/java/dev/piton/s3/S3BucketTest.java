@@ -37,12 +37,14 @@ class S3BucketTest {
   private final BlockingQueue<String> responses = new LinkedBlockingQueue<>();
   private ServerSocket server;
   private Bucket bucket;
+  private Path credentials;
+  private volatile String lastRequest = "";
 
   @BeforeEach
   void startServer(@TempDir Path directory) throws IOException {
     server = new ServerSocket(0, 8, InetAddress.getLoopbackAddress());
     Thread.ofPlatform().daemon().start(this::serveResponses);
-    Path credentials =
+    credentials =
         Files.writeString(
             directory.resolve("credentials"),
             "[default]\naws_access_key_id = id\naws_secret_access_key = secret\n");
@@ -65,7 +67,7 @@ class S3BucketTest {
     while (!server.isClosed()) {
       try (Socket socket = server.accept()) {
         var reader = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
-        var _ = reader.lines().anyMatch(String::isEmpty);
+        lastRequest = reader.lines().takeWhile(line -> !line.isEmpty()).collect(Collectors.joining());
         socket
             .getOutputStream()
             .write(Objects.requireNonNullElse(responses.poll(), "").getBytes(UTF_8));
@@ -131,5 +133,16 @@ class S3BucketTest {
     responses.addAll(List.of(formatPage(true, "t", "d/b", "d/c"), formatPage(false, "", "d/a")));
 
     assertThatThrownBy(() -> bucket.listKeys("d")).hasMessageContaining("key=d/a after key=d/c");
+  }
+
+  @Test
+  void followsAReplacedCredentialsFile() throws IOException {
+    Files.writeString(
+        credentials, "[default]\naws_access_key_id = rotated\naws_secret_access_key = secret\n");
+
+    while (!lastRequest.contains("Credential=rotated/")) {
+      responses.add(formatPage(false, ""));
+      assertThat(bucket.listKeys("d")).isEmpty();
+    }
   }
 }

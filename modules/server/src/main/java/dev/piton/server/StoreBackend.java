@@ -233,6 +233,10 @@ final class StoreBackend implements Backend {
         "On a leader with a bucket, the time whose writes a restore from it may lack",
         () -> store.findArchiver().map(Archiver::getLagSeconds).orElse(0.0));
     meters.addGauge(
+        "bucket.stalled.seconds",
+        "On a leader with a bucket, the time in which it has not caught up",
+        () -> store.findArchiver().map(Archiver::getStalledSeconds).orElse(0.0));
+    meters.addGauge(
         "bucket.damaged.segments",
         "The damaged or missing parts of the bucket's older log",
         () -> store.findArchiver().map(Archiver::getDamagedSegmentCount).orElse(0));

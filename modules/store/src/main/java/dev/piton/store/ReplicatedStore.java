@@ -156,7 +156,7 @@ final class ReplicatedStore implements Store {
         .getRegistry()
         .addHandler(
             RestoreService.READ_SHARED_SEQUENCE,
-            (_, _) -> storage.getMain().findRestoredSequence().orElse(Long.MAX_VALUE));
+            (_, _) -> SharedSequences.findLastSharedSequence(storage));
     gitFollower = new GitFollower(storage.getGit(), machine.getTips(), logClient, replica);
     GitIdComparison gitComparison =
         new GitIdComparison(options.nodeId(), storage, gitFollower, log, peers);

@@ -74,6 +74,7 @@ final class Sealer implements AutoCloseable {
   private final ReplicatedLog log;
   private final LogClient logClient;
   private final LongSupplier derivedSequence;
+  private final LongSupplier archivedIndex;
   private final Runnable commitEntry;
   private final SealingSpace space;
   private final RangePlanner planner;
@@ -122,6 +123,7 @@ final class Sealer implements AutoCloseable {
    * @param confirmation null unless the store may evict
    * @param commitEntry commits an empty entry, on the leader
    * @param derivedSequence the sequence through which every derivation has read the objects
+   * @param archivedIndex the last log entry that the bucket does not need
    */
   Sealer(
       Storage storage,
@@ -131,6 +133,7 @@ final class Sealer implements AutoCloseable {
       LogClient logClient,
       @Nullable FileConfirmation confirmation,
       LongSupplier derivedSequence,
+      LongSupplier archivedIndex,
       Runnable commitEntry) {
     this.commitEntry = commitEntry;
     this.storage = storage;
@@ -138,6 +141,7 @@ final class Sealer implements AutoCloseable {
     this.log = log;
     this.logClient = logClient;
     this.derivedSequence = derivedSequence;
+    this.archivedIndex = archivedIndex;
     this.space = space;
     this.planner =
         new RangePlanner(storage, RangePlanner.DEFAULT_MAX_WEIGHT, space.getMaxRangeBytes());
@@ -381,6 +385,8 @@ final class Sealer implements AutoCloseable {
     if (status.snapshotIndex() <= staleSnapshotIndex
         && status.appliedIndex() > staleSnapshotIndex
         && nextSnapshotRequest.isExpired()) {
+      // A full disk would stop lands, which is worse than a gap in the bucket.
+      log.retainEntriesAfter(space.isCritical() ? Long.MAX_VALUE : archivedIndex.getAsLong());
       log.requestSnapshot();
       nextSnapshotRequest = Deadline.after(SNAPSHOT_INTERVAL);
     }

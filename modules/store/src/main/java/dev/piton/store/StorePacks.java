@@ -1,5 +1,6 @@
 package dev.piton.store;
 
+import dev.piton.store.archive.Archiver;
 import java.io.IOException;
 import dev.piton.store.archive.BucketFiles;
 import dev.piton.model.CorruptDataException;
@@ -64,6 +65,7 @@ public final class StorePacks {
             logClient,
             bucket != null && bucket.evicts() ? confirmation : null,
             derivedSequence,
+            () -> store.findArchiver().map(Archiver::getArchivedIndex).orElse(Long.MAX_VALUE),
             store::commitEmptyEntry);
     importThrottle =
         new ImportThrottle(

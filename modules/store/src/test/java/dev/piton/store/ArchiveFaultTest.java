@@ -1,5 +1,7 @@
 package dev.piton.store;
 
+import dev.piton.api.Change;
+import dev.piton.api.FileEdit;
 import static dev.piton.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -276,5 +278,24 @@ class ArchiveFaultTest extends ArchiveTestBase {
         return false;
       }
     });
+  }
+
+  @Test
+  void restoreToASequenceHasTheWritesBeforeTheNextLand() throws IOException {
+    landSegments(1);
+    Store leader = cluster.getLeader();
+    Change change = Lands.createChange(leader.readMain().changeset(), FileEdit.writeText("d", "1"));
+    ChangesetId earlier = leader.createDraft(Lands.ADMIN, change);
+    landSegments(1);
+    change = Lands.createChange(change.base(), FileEdit.writeText("d", "2"));
+    ChangesetId later = leader.createDraft(Lands.ADMIN, change);
+    waitUntilArchived();
+
+    Path target = allocateDirectory().resolve("current");
+    assertThat(new BucketRestore(bucket, null, 1L).writeCheckpoint(target).sequence()).isOne();
+    try (Storage storage = Storage.open(target.getParent(), _ -> {})) {
+      assertThat(storage.getDrafts().findRow(earlier)).isNotNull();
+      assertThat(storage.getDrafts().findRow(later)).isNull();
+    }
   }
 }

@@ -124,8 +124,15 @@ class ArchiveTest {
 
     assertThat(restore(null)).isEqualTo(cluster.getLeader().readMain());
     for (long sequence = 1; sequence <= 16; sequence++) {
-      assertThat(restore(sequence).changeset())
-          .isEqualTo(cluster.getLeader().resolveSequence(sequence));
+      long target = sequence;
+      if (sequence % 4 == 3) {
+        assertThatThrownBy(() -> restore(target))
+            .hasMessageContaining("inside a stack")
+            .hasMessageEndingWith("--to-sequence %d or %d", sequence - 1, sequence + 1);
+      } else {
+        assertThat(restore(sequence).changeset())
+            .isEqualTo(cluster.getLeader().resolveSequence(sequence));
+      }
     }
     assertThatThrownBy(() -> restore(17L)).hasMessageEndingWith("--to-sequence 16");
   }

@@ -79,6 +79,7 @@ class LowDiskTest extends ClusterTestBase {
             new LogClient("0", log, machine),
             new FileConfirmation(bucketOptions, "0", log, _ -> store),
             derivedSequence::get,
+            () -> Long.MAX_VALUE,
             () -> {});
   }
 

@@ -432,6 +432,11 @@ public final class Replica implements ReplicatedLog {
   }
 
   @Override
+  public void retainEntriesAfter(long index) {
+    storage.log.retainEntriesAfter(index);
+  }
+
+  @Override
   public OptionalLong findIndexBeforeLoss() {
     return gate.findIndexBeforeLoss();
   }

@@ -27,6 +27,9 @@ public final class SegmentedLog implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentedLog.class);
   private static final long SLOW_APPEND_MILLIS = 250;
 
+  /** As many bytes as lie between two routine snapshots. */
+  private static final int RETAINED_SEGMENT_COUNT = 4;
+
   /** Every request reads the membership, so it is decoded once. */
   private record Configuration(StoredEntry entry, RaftConfiguration membership) {}
 
@@ -42,6 +45,7 @@ public final class SegmentedLog implements AutoCloseable {
   private final AtomicReferenceArray<@Nullable StoredEntry> recentEntries =
       new AtomicReferenceArray<>(8);
 
+  private volatile long retainedIndex = Long.MAX_VALUE;
   private volatile LogPosition lastPosition = LogPosition.EMPTY;
 
   SegmentedLog(
@@ -178,16 +182,26 @@ public final class SegmentedLog implements AutoCloseable {
     return segment;
   }
 
+  /** A later compaction keeps the entries after {@code index}, as far as a few segments hold them. */
+  public void retainEntriesAfter(long index) {
+    retainedIndex = index;
+  }
+
   /** Deletes whole segments only, so some entries before {@code firstIndexKept} may remain. */
   public boolean truncatePrefix(long firstIndexKept) {
     if (firstIndexKept > getLastLogIndex()) {
       return truncateSuffix(0);
     }
     try {
+      long remainingBytes = segments.values().stream().mapToLong(LogSegment::getSizeBytes).sum();
       for (LogSegment segment : segments.values()) {
-        if (segment.getLastIndex() < firstIndexKept) {
-          deleteSegment(segment);
+        remainingBytes -= segment.getSizeBytes();
+        if (segment.getLastIndex() >= firstIndexKept
+            || (segment.getLastIndex() > retainedIndex
+                && remainingBytes < RETAINED_SEGMENT_COUNT * segmentBytes)) {
+          break;
         }
+        deleteSegment(segment);
       }
       configurations.headMap(getFirstLogIndex()).clear();
       return true;

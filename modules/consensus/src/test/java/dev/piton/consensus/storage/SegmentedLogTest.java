@@ -234,4 +234,20 @@ class SegmentedLogTest {
     }
     return descriptorCount;
   }
+
+  @ParameterizedTest
+  @CsvSource({"2, 17", "17, 18", "30, 20"})
+  void compactionKeepsAFewSegmentsOfRetainedEntries(
+      long retainedIndex, long expectedFirstIndex, @TempDir Path directory) throws IOException {
+    try (SegmentedLog log = openLog(directory, 1000)) {
+      for (long index = 1; index <= 20; index++) {
+        log.appendEntry(new TestEntry(1, index, 1000));
+      }
+      log.retainEntriesAfter(retainedIndex);
+
+      assertThat(log.truncatePrefix(20)).isTrue();
+
+      assertThat(log.getFirstLogIndex()).isEqualTo(expectedFirstIndex);
+    }
+  }
 }

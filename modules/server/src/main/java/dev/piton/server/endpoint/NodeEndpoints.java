@@ -70,6 +70,7 @@ public final class NodeEndpoints {
             .putPOJO("revoked_token_key_ids", tokenVerifier.readRevokedKeyIds())
             .put("policy_version", policy.get().version())
             .putPOJO("joined_hosts", joinedHosts.get())
+            .putPOJO("problems", NodeProblems.listProblems(registry))
             .put("release", NodeStatus.RELEASE)
             .put("configured_epoch", current.epoch())
             .put("history", historyId.isNone() ? null : historyId.toString()));

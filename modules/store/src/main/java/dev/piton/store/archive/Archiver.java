@@ -32,6 +32,7 @@ public final class Archiver implements AutoCloseable {
   /** Bounds the time for which an emptied bucket counts as a current backup. */
   private static final Duration NAME_CHECK_INTERVAL = Duration.ofSeconds(5);
 
+  private static final Duration HEAD_READ_INTERVAL = Duration.ofSeconds(2);
   private static final Duration PROBE_INTERVAL = Duration.ofMinutes(5);
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(5);
   private static final Duration WARNING_INTERVAL = Duration.ofMinutes(1);
@@ -54,10 +55,13 @@ public final class Archiver implements AutoCloseable {
   /** When a restore last reached all that was applied; null if unknown in this leadership. */
   private volatile @Nullable CatchUp catchUp;
 
+  private volatile long progressNanos = System.nanoTime();
+  private volatile long archivedIndex;
   private volatile long restorableIndex;
   private volatile boolean isReachable = true;
   private volatile boolean isClosed;
   private Deadline nextProbe = Deadline.after(Duration.ZERO);
+  private Deadline nextHeadRead = Deadline.after(Duration.ZERO);
   private Deadline nextNameCheck = Deadline.after(Duration.ZERO);
   private volatile @Nullable ArchiveMaintenance maintenance;
   private OptionalLong term = OptionalLong.empty();
@@ -101,6 +105,16 @@ public final class Archiver implements AutoCloseable {
             || current.isDamaged()
         ? Double.POSITIVE_INFINITY
         : (System.nanoTime() - last.nanos()) / 1e9;
+  }
+
+  /** Returns the time since this leader last caught up, or else since its leadership began. */
+  public double getStalledSeconds() {
+    return getLagSeconds() == 0 ? 0 : (System.nanoTime() - progressNanos) / 1e9;
+  }
+
+  /** Returns an index through which the bucket has the log, or 0. It may be seconds behind. */
+  public long getArchivedIndex() {
+    return archivedIndex;
   }
 
   /** Returns the damaged and missing parts of the older log that this leader's scrub has found. */
@@ -155,6 +169,7 @@ public final class Archiver implements AutoCloseable {
       term = currentTerm;
     }
     if (currentTerm.isEmpty() || machine.getHistoryId().isNone()) {
+      progressNanos = startNanos;
       return;
     }
     LogUploader current = uploader;
@@ -181,7 +196,9 @@ public final class Archiver implements AutoCloseable {
     if (current.uploadEntries(appliedIndex) && current.isRestorable()) {
       restorableIndex = appliedIndex;
       catchUp = new CatchUp(currentTerm, startNanos);
+      progressNanos = startNanos;
     }
+    archivedIndex = current.getLastIndex();
     current.updateHead(isIdle);
   }
 
@@ -212,6 +229,7 @@ public final class Archiver implements AutoCloseable {
     LogUploader current = uploader;
     if (current == null) {
       maintenance = null;
+      followArchivedIndex();
       return;
     }
     ArchiveMaintenance work = maintenance;
@@ -222,6 +240,22 @@ public final class Archiver implements AutoCloseable {
       maintenance = work;
     }
     work.runDueWork(isScrubRequested.getAndSet(false));
+  }
+
+  /** A follower keeps the entries that the bucket lacks too, since it may become the leader. */
+  private void followArchivedIndex() throws IOException {
+    if (isReachable
+        && nextHeadRead.isExpired()
+        && !machine.getHistoryId().isNone()
+        && archivedIndex < machine.getAppliedIndex()) {
+      nextHeadRead = Deadline.after(HEAD_READ_INTERVAL);
+      HistoryId id = storage.getMain().readOriginalHistoryId();
+      archivedIndex =
+          ArchivedHistory.of(options.openForBackground(), options.epoch(), id)
+              .findLastFork()
+              .readHead()
+              .lastIndex();
+    }
   }
 
   private boolean hasCaughtUpSince(long nanos) {

@@ -1,5 +1,6 @@
 package dev.piton.store.archive;
 
+import dev.piton.model.Changeset;
 import dev.piton.api.Policy;
 import dev.piton.api.Tip;
 import dev.piton.bucket.Bucket;
@@ -144,7 +145,7 @@ public final class BucketRestore {
                 : ArchivedHistory.Checkpoint.EMPTY;
         if (checkpoint.sequence() <= targetSequence && checkpoint.index() <= maxIndex) {
           FileOperations.deleteRecursively(workDirectory);
-          return Optional.of(restoreFrom(source, checkpoint, endIndex, workDirectory, target));
+          return Optional.of(restoreFrom(source, checkpoint, endIndex, maxIndex, workDirectory, target));
         }
       } catch (CorruptDataException | CorruptLogException e) {
         LOGGER.debug("cannot restore from a checkpoint", e);
@@ -178,6 +179,7 @@ public final class BucketRestore {
       ArchivedHistory source,
       ArchivedHistory.Checkpoint checkpoint,
       long endIndex,
+      long maxIndex,
       Path workDirectory,
       Path target)
       throws IOException {
@@ -186,7 +188,7 @@ public final class BucketRestore {
         checkpoint.files(),
         Files.createDirectories(StorageVerifier.getCheckpointDirectory(workDirectory)));
     try (Storage storage = Storage.open(workDirectory, _ -> {})) {
-      replayLog(source, storage, endIndex);
+      replayLog(source, storage, endIndex, maxIndex);
       Policy replayed = storage.getPolicies().readPolicy();
       Policy policy = readPolicy(replayed, !source.name().equals(history.name()));
       if (!policy.equals(replayed)) {
@@ -233,8 +235,11 @@ public final class BucketRestore {
         .forEach(_ -> {});
   }
 
-  /** A restore of everything must reach {@code endIndex}. */
-  private void replayLog(ArchivedHistory source, Storage storage, long endIndex)
+  /**
+   * A restore of everything must reach {@code endIndex}. One to a sequence continues until the next
+   * land or {@code maxIndex}, since an import's Git objects, its anchor and its tags follow its land.
+   */
+  private void replayLog(ArchivedHistory source, Storage storage, long endIndex, long maxIndex)
       throws IOException {
     StoreStateMachine machine = new StoreStateMachine(storage, new StoreCounters(), _ -> {});
     ArchivedHistory.Chain chain = source.listChain(machine.getAppliedIndex());
@@ -246,7 +251,7 @@ public final class BucketRestore {
     Iterator<List<CommittedEntry>> segments =
         Transfers.streamResults(chain.segments(), CONCURRENT_SEGMENT_COUNT, source::readSegment)
             .iterator();
-    while (readSequence(machine) < targetSequence) {
+    for (boolean isOpen = true; isOpen; ) {
       List<CommittedEntry> entries;
       try {
         if (!segments.hasNext()) {
@@ -254,13 +259,16 @@ public final class BucketRestore {
         }
         entries = segments.next();
       } catch (CorruptDataException e) {
+        if (readSequence(machine) == targetSequence) {
+          LOGGER.warn("the writes between the target and the next land are lost: {}", e.getMessage());
+          break;
+        }
         throw new IncompleteLogException(String.valueOf(e.getMessage()), readSequence(machine));
       }
       long appliedIndex = machine.getAppliedIndex();
-      applyEntries(
-          storage,
-          machine,
-          entries.stream().filter(entry -> entry.index() > appliedIndex).toList());
+      List<CommittedEntry> newEntries =
+          entries.stream().filter(entry -> entry.index() > appliedIndex).toList();
+      isOpen = applyEntries(storage, machine, newEntries, maxIndex);
     }
     long sequence = readSequence(machine);
     if (sequence < targetSequence && (gap != null || targetSequence != Long.MAX_VALUE)) {
@@ -274,22 +282,52 @@ public final class BucketRestore {
     return machine.getTips().getTip().sequence();
   }
 
-  private void applyEntries(
-      Storage storage, StoreStateMachine machine, List<CommittedEntry> entries) {
+  /** Returns false once it has met the entry at which the restore ends. */
+  private boolean applyEntries(
+      Storage storage, StoreStateMachine machine, List<CommittedEntry> entries, long maxIndex)
+      throws IOException {
     if (targetSequence == Long.MAX_VALUE) {
       machine.applyEntries(entries);
-      return;
+      return true;
     }
     for (CommittedEntry entry : entries) {
       long remainingCount = targetSequence - readSequence(machine);
-      if (remainingCount > 0) {
-        byte[] data =
-            StoreCommand.decode(entry.data()) instanceof AdvanceCommand advance
-                    && advance.isValid(storage, StateSummary.read(storage))
-                ? advance.limitChangesets(remainingCount).encode()
-                : entry.data();
-        machine.applyEntries(List.of(new CommittedEntry(entry.index(), data, null)));
+      if (entry.index() > maxIndex) {
+        return false;
       }
+      if (StoreCommand.decode(entry.data()) instanceof AdvanceCommand advance
+          && advance.expectedTip().equals(machine.getTips().getTip().changeset())
+          && advance.isValid(storage, StateSummary.read(storage))
+          && advance.lands().stream().mapToLong(land -> land.changesets().size()).sum()
+              > remainingCount) {
+        if (remainingCount > 0) {
+          checkStackBoundary(advance, readSequence(machine));
+          byte[] data = advance.limitChangesets(remainingCount).encode();
+          machine.applyEntries(List.of(new CommittedEntry(entry.index(), data, null)));
+        }
+        return false;
+      }
+      machine.applyEntries(List.of(entry));
+    }
+    return true;
+  }
+
+  /** Main never ends inside a stack of drafts. It may end inside a batch of an import. */
+  private void checkStackBoundary(AdvanceCommand advance, long firstParentSequence)
+      throws IOException {
+    long parentSequence = firstParentSequence;
+    for (AdvanceCommand.Land land : advance.lands()) {
+      long topSequence = parentSequence + land.changesets().size();
+      if (parentSequence < targetSequence
+          && targetSequence < topSequence
+          && Changeset.decode(land.changesets().getFirst()).description().draft() != null) {
+        throw new IOException(
+            "sequence=%d is inside a stack, which landed as a whole; give --to-sequence %s"
+                .formatted(
+                    targetSequence,
+                    (parentSequence == 0 ? "" : parentSequence + " or ") + topSequence));
+      }
+      parentSequence = topSequence;
     }
   }
 }

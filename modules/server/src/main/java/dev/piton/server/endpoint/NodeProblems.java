@@ -1,0 +1,47 @@
+package dev.piton.server.endpoint;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.List;
+import java.util.ArrayList;
+import io.micrometer.core.instrument.Gauge;
+
+/**
+ * The alerts of deploy/alerts.yml that one node's gauges decide, and that no other field of its
+ * status shows. They are read from the gauges themselves, so the two cannot disagree.
+ */
+final class NodeProblems {
+  private record Rule(String gaugeName, double threshold, String message) {}
+
+  private static final List<Rule> RULES =
+      List.of(
+          new Rule(
+              "upstream.isolated",
+              0,
+              "it reaches no store through its upstream nodes, so reads of main and lands fail; check them, and copy its directory if the topology has changed"),
+          new Rule("feed.lag", 1000, "its feed is %.0f changesets behind"),
+          new Rule("bucket.unreachable", 0, "it cannot write and read the bucket; see its log"),
+          new Rule(
+              "bucket.stalled.seconds",
+              10,
+              "the backup to the bucket has not been current for %.0f s; see its log"),
+          new Rule(
+              "bucket.damaged.segments",
+              0,
+              "the bucket's older log has %.0f damaged or missing parts; see its log"),
+          new Rule("packs.damaged.files", 0, "it has %.0f damaged packs; see its log"),
+          new Rule("git.diverged", 0, "no majority of the stores confirms its Git ids"));
+
+  private NodeProblems() {}
+
+  static List<String> listProblems(MeterRegistry registry) {
+    List<String> problems = new ArrayList<>();
+    for (Rule rule : RULES) {
+      Gauge gauge = registry.find("piton." + rule.gaugeName()).gauge();
+      double value = gauge == null ? 0 : gauge.value();
+      if (value > rule.threshold()) {
+        problems.add(rule.message().formatted(value));
+      }
+    }
+    return problems;
+  }
+}
