@@ -1,7 +1,5 @@
 package dev.piton.bucket;
 
-import org.jspecify.annotations.Nullable;
-import java.nio.file.attribute.BasicFileAttributes;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.io.FileOperations;
@@ -18,6 +16,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A file for each key. It never creates {@code root}: where a mount is absent, the files would go

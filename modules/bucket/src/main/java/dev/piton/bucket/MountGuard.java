@@ -1,11 +1,13 @@
 package dev.piton.bucket;
 
-import java.io.IOException;
-import java.util.Arrays;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.piton.io.FileOperations;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.Arrays;
+
 /**
  * Refuses the bare directory below a mount point, whose objects would be hidden once the file
  * system returns. Thread-safe.

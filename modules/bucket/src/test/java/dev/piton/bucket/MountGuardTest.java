@@ -1,12 +1,14 @@
 package dev.piton.bucket;
 
-import java.io.IOException;
-import org.junit.jupiter.api.Test;
-import java.nio.file.Files;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 class MountGuardTest {
   @Test
   void refusesARootThatIsNoLongerAMountPoint(@TempDir Path directory) throws IOException {

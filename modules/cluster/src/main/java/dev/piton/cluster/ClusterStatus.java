@@ -110,11 +110,13 @@ public record ClusterStatus(
         observations.stream()
             .filter(node -> node.entry.role().equals(Role.STORE.getWireName()))
             .toList();
-    String layout = getVoterLayout(stores).describeTolerance(
-            observations.stream()
-                .filter(node -> node.entry.role().equals(Role.CENTRAL.getWireName()))
-                .map(node -> node.entry.region())
-                .toList());
+    String layout =
+        getVoterLayout(stores)
+            .describeTolerance(
+                observations.stream()
+                    .filter(node -> node.entry.role().equals(Role.CENTRAL.getWireName()))
+                    .map(node -> node.entry.region())
+                    .toList());
     if (nodes.stream().allMatch(node -> node.state().equals("stopped"))) {
       return new ClusterStatus(
           nodes, null, List.of("every node is stopped; run `piton cluster up`"), layout);

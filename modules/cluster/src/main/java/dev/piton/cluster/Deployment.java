@@ -113,7 +113,9 @@ public record Deployment(List<NodeUpdate> nodes, List<String> removedNodes, Stri
           new Deployment(
               updates,
               findRemovedNodes(directory, file.topology()),
-              file.topology().getStoreLayout().describeTolerance(file.topology().listCentralRegions()));
+              file.topology()
+                  .getStoreLayout()
+                  .describeTolerance(file.topology().listCentralRegions()));
       reporter.accept(deployment);
       DeploymentBaseline.deleteFile(directory);
       return deployment;

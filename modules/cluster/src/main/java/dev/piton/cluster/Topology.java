@@ -52,7 +52,10 @@ record Topology(
   }
 
   List<Integer> listCentralRegions() {
-    return nodes.stream().filter(node -> node.role() == Role.CENTRAL).map(NodeSpec::region).toList();
+    return nodes.stream()
+        .filter(node -> node.role() == Role.CENTRAL)
+        .map(NodeSpec::region)
+        .toList();
   }
 
   private List<StorePeer> getStorePeers() {

@@ -1,6 +1,5 @@
 package dev.piton.config;
 
-import java.util.Set;
 import static java.util.stream.Collectors.joining;
 
 import java.util.Collection;
@@ -8,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 
 /**

@@ -1,10 +1,9 @@
 package dev.piton.config;
 
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import dev.piton.cli.Main;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 

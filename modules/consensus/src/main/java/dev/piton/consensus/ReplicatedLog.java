@@ -1,10 +1,10 @@
 package dev.piton.consensus;
 
-import java.util.OptionalLong;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;

@@ -15,8 +15,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
-import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
@@ -103,7 +103,8 @@ public final class S3BucketProvider implements S3Provider {
         try {
           current = readCredentials(file);
         } catch (IOException _) {
-          // The file may be half written. The bucket refuses the earlier keys once they are invalid.
+          // The file may be half written. The bucket refuses the earlier keys once they are
+          // invalid.
         }
       }
       return current;

@@ -67,7 +67,8 @@ class S3BucketTest {
     while (!server.isClosed()) {
       try (Socket socket = server.accept()) {
         var reader = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
-        lastRequest = reader.lines().takeWhile(line -> !line.isEmpty()).collect(Collectors.joining());
+        lastRequest =
+            reader.lines().takeWhile(line -> !line.isEmpty()).collect(Collectors.joining());
         socket
             .getOutputStream()
             .write(Objects.requireNonNullElse(responses.poll(), "").getBytes(UTF_8));

@@ -1,11 +1,9 @@
 package dev.piton.store;
 
-import dev.piton.api.Deadline;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.CompletableFuture;
-import dev.piton.io.BlockingCalls;
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.api.Deadline;
+import dev.piton.io.BlockingCalls;
 import dev.piton.store.archive.FileConfirmation;
 import dev.piton.store.storage.PackCatalog;
 import dev.piton.store.storage.RangeEvictor;
@@ -17,6 +15,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.OffsetDateTime;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -116,7 +116,9 @@ final class Eviction {
         .time();
   }
 
-  /** Evicts the ranges that have any sequence through {@code sequence}, and waits for the bucket. */
+  /**
+   * Evicts the ranges that have any sequence through {@code sequence}, and waits for the bucket.
+   */
   void evictRanges(long sequence) throws IOException {
     if (upload != null) {
       try {

@@ -1,32 +1,33 @@
 package dev.piton.store;
 
-import dev.piton.store.entry.ResumeHistoryCommand;
 import dev.piton.api.Caller;
-import org.slf4j.Logger;
-import dev.piton.model.ErrorCode;
-import java.util.concurrent.locks.LockSupport;
-import dev.piton.api.HistoryId;
-import dev.piton.api.ServiceRegistry;
 import dev.piton.api.ClusterVersion;
-import dev.piton.api.ServiceCall;
-import dev.piton.consensus.ReplicatedLog;
-import java.util.function.Function;
-import dev.piton.model.Codec;
-import java.util.OptionalLong;
-import java.util.List;
-import dev.piton.store.entry.AdvanceCommand;
-import dev.piton.store.entry.StoreCommand;
+import dev.piton.api.HistoryId;
 import dev.piton.api.Repository;
-import dev.piton.model.StoredObject;
-import java.time.Duration;
-import dev.piton.model.PitonException;
-import dev.piton.store.storage.Storage;
-import org.slf4j.LoggerFactory;
-import java.util.Optional;
-import dev.piton.store.replication.LogClient;
-import dev.piton.consensus.CommittedEntry;
+import dev.piton.api.ServiceCall;
 import dev.piton.api.ServiceMethod;
+import dev.piton.api.ServiceRegistry;
+import dev.piton.consensus.CommittedEntry;
+import dev.piton.consensus.ReplicatedLog;
 import dev.piton.model.Changeset;
+import dev.piton.model.Codec;
+import dev.piton.model.ErrorCode;
+import dev.piton.model.PitonException;
+import dev.piton.model.StoredObject;
+import dev.piton.store.entry.AdvanceCommand;
+import dev.piton.store.entry.ResumeHistoryCommand;
+import dev.piton.store.entry.StoreCommand;
+import dev.piton.store.replication.LogClient;
+import dev.piton.store.storage.Storage;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Has the leader commit a {@link ResumeHistoryCommand} once this store's recovery gate has seen
  * that committed entries may be lost. Caches may hold what those entries wrote. Thread-safe.

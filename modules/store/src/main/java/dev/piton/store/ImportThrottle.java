@@ -19,9 +19,8 @@ import java.util.function.LongSupplier;
 
 /**
  * Makes an import wait for the sealing of every store whose disk is low. An import writes faster
- * than a store seals, and a full disk leaves no space to seal in. Other writes are only slowed, by a
- * {@link WriteThrottle} at the rate that this class collects.
- * Thread-safe.
+ * than a store seals, and a full disk leaves no space to seal in. Other writes are only slowed, by
+ * a {@link WriteThrottle} at the rate that this class collects. Thread-safe.
  */
 final class ImportThrottle {
   /** Returns the last sequence after which the store has space for another batch. */

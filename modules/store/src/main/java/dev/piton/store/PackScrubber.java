@@ -1,10 +1,5 @@
 package dev.piton.store;
 
-import java.util.Comparator;
-import java.util.concurrent.Semaphore;
-import java.nio.file.Files;
-import java.util.function.Consumer;
-import dev.piton.store.archive.PackDownloads;
 import dev.piton.api.Deadline;
 import dev.piton.consensus.CorruptLogException;
 import dev.piton.consensus.ReplicatedLog;
@@ -12,15 +7,20 @@ import dev.piton.model.CorruptDataException;
 import dev.piton.model.PitonException;
 import dev.piton.store.archive.BucketFiles;
 import dev.piton.store.archive.BucketOptions;
+import dev.piton.store.archive.PackDownloads;
 import dev.piton.store.storage.PackCatalog;
 import dev.piton.store.storage.SealedFile;
 import dev.piton.store.storage.SealedObjects;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -103,7 +103,8 @@ final class PackScrubber implements AutoCloseable {
   void scrubFiles() {
     List<SealedFile> files = new ArrayList<>(sealed.getCatalog().listFiles());
     Collections.shuffle(files); // A store that restarts often still reaches every file.
-    files.sort(Comparator.comparing(file -> Files.exists(sealed.getDirectory().resolve(file.name()))));
+    files.sort(
+        Comparator.comparing(file -> Files.exists(sealed.getDirectory().resolve(file.name()))));
     int count = 0;
     for (SealedFile file : files) {
       PackCatalog catalog = sealed.getCatalog();

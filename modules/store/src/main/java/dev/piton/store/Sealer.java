@@ -417,7 +417,8 @@ final class Sealer implements AutoCloseable {
     checkNotClosed();
     if (stepCount++ % STEPS_PER_SPACE_CHECK == 0 && space.measureWorkingBytes() < 0) {
       throw PitonException.overloaded(
-          "sealing needs free space beyond half of disk_reserve_bytes=" + options.diskReserveBytes());
+          "sealing needs free space beyond half of disk_reserve_bytes="
+              + options.diskReserveBytes());
     }
   }
 

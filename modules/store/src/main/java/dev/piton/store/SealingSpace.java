@@ -1,10 +1,10 @@
 package dev.piton.store;
 
 import dev.piton.store.land.WriteThrottle;
-import java.util.function.LongSupplier;
 import dev.piton.store.storage.RangeEvictor;
 import dev.piton.store.storage.RangePlanner;
 import dev.piton.store.storage.Storage;
+import java.util.function.LongSupplier;
 
 /** The disk space that sealing works with. Thread-safe. */
 final class SealingSpace {
@@ -54,8 +54,7 @@ final class SealingSpace {
   }
 
   long measureSpareBytes() {
-    return usableBytes.getAsLong() - reserveBytes
-        - Math.min(MAX_MARGIN_BYTES, maxRangeBytes);
+    return usableBytes.getAsLong() - reserveBytes - Math.min(MAX_MARGIN_BYTES, maxRangeBytes);
   }
 
   /** Returns whether further growth could leave too little to seal a range and free its space. */
@@ -66,9 +65,7 @@ final class SealingSpace {
 
   /** Returns the space for work that frees more than it takes, which may use half the reserve. */
   long measureWorkingBytes() {
-    return measureSpareBytes()
-        + reserveBytes / 2
-        + Math.min(MAX_MARGIN_BYTES, maxRangeBytes) / 2;
+    return measureSpareBytes() + reserveBytes / 2 + Math.min(MAX_MARGIN_BYTES, maxRangeBytes) / 2;
   }
 
   /** Returns the spare space beyond what one range needs for its packs and for a rewrite. */

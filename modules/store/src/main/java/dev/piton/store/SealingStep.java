@@ -1,10 +1,11 @@
 package dev.piton.store;
 
 import dev.piton.api.Deadline;
+import java.io.IOException;
 import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.io.IOException;
+
 /** One step of a pass of the {@link Sealer}. Its failure postpones no other. Not thread-safe. */
 final class SealingStep {
   private static final Logger LOGGER = LoggerFactory.getLogger(SealingStep.class);

@@ -1,8 +1,9 @@
 package dev.piton.store;
 
-import dev.piton.store.storage.Storage;
 import dev.piton.model.Description;
+import dev.piton.store.storage.Storage;
 import java.util.OptionalLong;
+
 /** Finds the last sequence that no restore has reused. */
 final class SharedSequences {
   private SharedSequences() {}

@@ -1,19 +1,15 @@
 package dev.piton.store;
 
-import dev.piton.store.archive.Archiver;
-import java.io.IOException;
-import dev.piton.store.archive.BucketFiles;
-import dev.piton.model.CorruptDataException;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import dev.piton.api.Caller;
 import dev.piton.api.ClusterVersion;
 import dev.piton.api.Repository;
 import dev.piton.api.ServiceCall;
 import dev.piton.api.ServiceMethod;
 import dev.piton.model.Codec;
+import dev.piton.model.CorruptDataException;
 import dev.piton.model.PitonException;
+import dev.piton.store.archive.Archiver;
+import dev.piton.store.archive.BucketFiles;
 import dev.piton.store.archive.BucketOptions;
 import dev.piton.store.archive.BucketPacks;
 import dev.piton.store.archive.FileConfirmation;
@@ -22,9 +18,13 @@ import dev.piton.store.storage.PackCatalog;
 import dev.piton.store.storage.SealedFile;
 import dev.piton.store.storage.SealedObjects;
 import dev.piton.store.storage.Storage;
+import java.io.IOException;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** The background work on one store's packs. Thread-safe. */
 public final class StorePacks {
@@ -77,7 +77,12 @@ public final class StorePacks {
             sealer::readMaxWriteRate,
             store::commitEmptyEntry);
     importThrottle.addHandlers(store.getServices());
-    scrubber = new PackScrubber(sealed, store.getLog(), options, confirmation == null ? _ -> {} : confirmation::requestRepair);
+    scrubber =
+        new PackScrubber(
+            sealed,
+            store.getLog(),
+            options,
+            confirmation == null ? _ -> {} : confirmation::requestRepair);
     store
         .getServices()
         .addHandler(

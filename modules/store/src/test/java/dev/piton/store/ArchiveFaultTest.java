@@ -1,11 +1,11 @@
 package dev.piton.store;
 
-import dev.piton.api.Change;
-import dev.piton.api.FileEdit;
 import static dev.piton.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.piton.api.Change;
+import dev.piton.api.FileEdit;
 import dev.piton.io.FileOperations;
 import dev.piton.model.ChangesetId;
 import dev.piton.store.archive.BucketOptions;
@@ -262,7 +262,8 @@ class ArchiveFaultTest extends ArchiveTestBase {
     Files.move(root, directory.resolve("mounted"));
     Files.createDirectory(root);
     if (!beginsAgain) {
-      bucket.directory.writeBytes("histories/epoch-" + cluster.getLeader().getHistoryId(), new byte[1]);
+      bucket.directory.writeBytes(
+          "histories/epoch-" + cluster.getLeader().getHistoryId(), new byte[1]);
     }
     landSegments(2);
     waitUntil(() -> !beginsAgain || !listKeys("/checkpoints/").isEmpty());

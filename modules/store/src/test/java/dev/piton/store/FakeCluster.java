@@ -231,24 +231,25 @@ final class FakeCluster implements AutoCloseable {
         .forEach(replica -> stopStore(replica.index));
   }
 
-  static LogStatus createStatus(LogStatus.Role role, String leaderId, long snapshotIndex, List<Voter> voters) {
-      return new LogStatus(
-          role,
-          0,
-          leaderId,
-          0,
-          0,
-          0,
-          snapshotIndex,
-          voters,
-          List.of(),
-          0L,
-          0,
-          0,
-          true,
-          null,
-          List.of(),
-          false);
+  static LogStatus createStatus(
+      LogStatus.Role role, String leaderId, long snapshotIndex, List<Voter> voters) {
+    return new LogStatus(
+        role,
+        0,
+        leaderId,
+        0,
+        0,
+        0,
+        snapshotIndex,
+        voters,
+        List.of(),
+        0L,
+        0,
+        0,
+        true,
+        null,
+        List.of(),
+        false);
   }
 
   private static <T> CompletableFuture<T> createFailure(Reason reason) {

@@ -332,7 +332,8 @@ class SealingTest extends ClusterTestBase {
       new BucketFiles(bucket).uploadFile(file, storage.getSealed().getDirectory());
     }
     storage.getSealed().setEvictedPacks(new BucketPacks(() -> bucket));
-    new RangeEvictor(storage, stepListener, () -> new RangeEvictor.Budget(Long.MAX_VALUE, Long.MAX_VALUE))
+    new RangeEvictor(
+            storage, stepListener, () -> new RangeEvictor.Budget(Long.MAX_VALUE, Long.MAX_VALUE))
         .evictRanges(catalog, RangeEvictor.listEvictableRanges(catalog));
   }
 

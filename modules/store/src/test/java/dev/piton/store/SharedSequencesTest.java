@@ -1,15 +1,17 @@
 package dev.piton.store;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piton.api.FileEdit;
 import dev.piton.api.HistoryId;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.io.IOException;
+import dev.piton.store.replication.StoreCounters;
 import dev.piton.store.replication.StoreStateMachine;
 import dev.piton.store.storage.Storage;
 import dev.piton.store.storage.WriteBuffer;
-import dev.piton.store.replication.StoreCounters;
+import java.io.IOException;
 import org.junit.jupiter.params.ParameterizedTest;
-import dev.piton.api.FileEdit;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.provider.ValueSource;
+
 class SharedSequencesTest extends ClusterTestBase {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 4, 5})

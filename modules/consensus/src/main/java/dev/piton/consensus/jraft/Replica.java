@@ -1,6 +1,5 @@
 package dev.piton.consensus.jraft;
 
-import java.util.OptionalLong;
 import com.alipay.sofa.jraft.core.State;
 import dev.piton.consensus.CommittedEntry;
 import dev.piton.consensus.ConsensusException;
@@ -30,6 +29,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;

@@ -1,9 +1,9 @@
 package dev.piton.consensus.recovery;
 
-import java.util.HashSet;
 import dev.piton.consensus.storage.LogPosition;
 import dev.piton.consensus.storage.RaftConfiguration;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

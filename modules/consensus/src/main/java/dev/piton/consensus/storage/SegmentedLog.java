@@ -182,7 +182,9 @@ public final class SegmentedLog implements AutoCloseable {
     return segment;
   }
 
-  /** A later compaction keeps the entries after {@code index}, as far as a few segments hold them. */
+  /**
+   * A later compaction keeps the entries after {@code index}, as far as a few segments hold them.
+   */
   public void retainEntriesAfter(long index) {
     retainedIndex = index;
   }

@@ -185,7 +185,10 @@ public final class Archiver implements AutoCloseable {
     if (current == null) {
       current =
           new LogUploader(
-              ArchivedHistory.of(options.openForBackground(), options.epoch(), storage.getMain().readOriginalHistoryId()),
+              ArchivedHistory.of(
+                  options.openForBackground(),
+                  options.epoch(),
+                  storage.getMain().readOriginalHistoryId()),
               log,
               storage,
               logClient::awaitReadIndex);

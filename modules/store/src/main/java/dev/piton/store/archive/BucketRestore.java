@@ -1,6 +1,5 @@
 package dev.piton.store.archive;
 
-import dev.piton.model.Changeset;
 import dev.piton.api.Policy;
 import dev.piton.api.Tip;
 import dev.piton.bucket.Bucket;
@@ -8,6 +7,7 @@ import dev.piton.bucket.RetryingBucket;
 import dev.piton.consensus.CommittedEntry;
 import dev.piton.consensus.CorruptLogException;
 import dev.piton.io.FileOperations;
+import dev.piton.model.Changeset;
 import dev.piton.model.CorruptDataException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.store.entry.AdvanceCommand;
@@ -145,7 +145,8 @@ public final class BucketRestore {
                 : ArchivedHistory.Checkpoint.EMPTY;
         if (checkpoint.sequence() <= targetSequence && checkpoint.index() <= maxIndex) {
           FileOperations.deleteRecursively(workDirectory);
-          return Optional.of(restoreFrom(source, checkpoint, endIndex, maxIndex, workDirectory, target));
+          return Optional.of(
+              restoreFrom(source, checkpoint, endIndex, maxIndex, workDirectory, target));
         }
       } catch (CorruptDataException | CorruptLogException e) {
         LOGGER.debug("cannot restore from a checkpoint", e);
@@ -237,7 +238,8 @@ public final class BucketRestore {
 
   /**
    * A restore of everything must reach {@code endIndex}. One to a sequence continues until the next
-   * land or {@code maxIndex}, since an import's Git objects, its anchor and its tags follow its land.
+   * land or {@code maxIndex}, since an import's Git objects, its anchor and its tags follow its
+   * land.
    */
   private void replayLog(ArchivedHistory source, Storage storage, long endIndex, long maxIndex)
       throws IOException {
@@ -260,7 +262,8 @@ public final class BucketRestore {
         entries = segments.next();
       } catch (CorruptDataException e) {
         if (readSequence(machine) == targetSequence) {
-          LOGGER.warn("the writes between the target and the next land are lost: {}", e.getMessage());
+          LOGGER.warn(
+              "the writes between the target and the next land are lost: {}", e.getMessage());
           break;
         }
         throw new IncompleteLogException(String.valueOf(e.getMessage()), readSequence(machine));

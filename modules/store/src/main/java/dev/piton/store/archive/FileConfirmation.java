@@ -1,8 +1,5 @@
 package dev.piton.store.archive;
 
-import org.slf4j.Logger;
-import dev.piton.store.storage.SealedObjects;
-import org.slf4j.LoggerFactory;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -24,6 +21,7 @@ import dev.piton.model.Digest;
 import dev.piton.model.Encoder;
 import dev.piton.model.PitonException;
 import dev.piton.store.storage.SealedFile;
+import dev.piton.store.storage.SealedObjects;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
@@ -35,6 +33,8 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Puts files into the bucket, and has other stores read them back, before this one drops them. A
@@ -140,16 +140,17 @@ public final class FileConfirmation {
       return;
     }
     var _ =
-        BlockingCalls.startCall(() -> {
-              BucketFiles stored = new BucketFiles(options.openForBackground());
-              try {
-                stored.verifyFile(file);
-              } catch (CorruptDataException _) {
-                stored.uploadFile(file, directory);
-                LOGGER.warn("replaced the damaged key={} of the bucket", stored.getKey(file));
-              }
-              return file;
-            })
+        BlockingCalls.startCall(
+                () -> {
+                  BucketFiles stored = new BucketFiles(options.openForBackground());
+                  try {
+                    stored.verifyFile(file);
+                  } catch (CorruptDataException _) {
+                    stored.uploadFile(file, directory);
+                    LOGGER.warn("replaced the damaged key={} of the bucket", stored.getKey(file));
+                  }
+                  return file;
+                })
             .whenComplete((_, _) -> repairPermit.release());
   }
 

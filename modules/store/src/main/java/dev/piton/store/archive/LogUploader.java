@@ -44,7 +44,9 @@ final class LogUploader {
   private boolean needsNewRun;
   private long policyVersion;
 
-  /** The entries after it have no gap, and those through the second index were seen in a listing. */
+  /**
+   * The entries after it have no gap, and those through the second index were seen in a listing.
+   */
   private long runStartIndex;
 
   private long checkedIndex;

@@ -1,20 +1,21 @@
 package dev.piton.store.archive;
 
-import java.io.IOException;
 import dev.piton.bucket.RetryingBucket;
-import dev.piton.model.PitonException;
-import java.nio.channels.Channels;
 import dev.piton.io.FileOperations;
 import dev.piton.model.CorruptDataException;
+import dev.piton.model.PitonException;
+import dev.piton.store.storage.CheckpointFiles;
+import dev.piton.store.storage.SealedFile;
+import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.util.List;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import org.slf4j.Logger;
-import dev.piton.store.storage.SealedFile;
 import org.slf4j.LoggerFactory;
-import dev.piton.store.storage.CheckpointFiles;
-import java.nio.channels.FileChannel;
+
 /** Repairs the packs and indexes of a database from the bucket. */
 public final class PackDownloads {
   private static final Logger LOGGER = LoggerFactory.getLogger(PackDownloads.class);

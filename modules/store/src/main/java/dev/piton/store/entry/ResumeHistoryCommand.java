@@ -1,10 +1,11 @@
 package dev.piton.store.entry;
 
-import dev.piton.model.Encoder;
+import dev.piton.api.HistoryId;
 import dev.piton.model.Decoder;
+import dev.piton.model.Encoder;
 import dev.piton.store.storage.MainTable;
 import dev.piton.store.storage.Storage;
-import dev.piton.api.HistoryId;
+
 /**
  * Gives the history a new id after a majority of the stores have lost their logs, so that caches
  * and watches treat the reused sequences and policy versions as after a restore.

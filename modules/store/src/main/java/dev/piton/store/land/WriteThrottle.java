@@ -1,11 +1,12 @@
 package dev.piton.store.land;
 
 import dev.piton.api.Deadline;
-import java.time.Duration;
-import java.util.function.LongSupplier;
-import dev.piton.store.replication.StoreCounters;
-import java.util.concurrent.CompletableFuture;
 import dev.piton.io.BlockingCalls;
+import dev.piton.store.replication.StoreCounters;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+
 /**
  * Limits the rate of written bytes while a store frees space on a low disk. Writes can be much
  * faster than sealing, and a full disk leaves no space to seal in. Thread-safe.

@@ -1,19 +1,20 @@
 package dev.piton.store.storage;
 
+import dev.piton.model.BlobId;
+import dev.piton.model.ErrorCode;
+import dev.piton.model.ObjectId;
+import dev.piton.model.PitonException;
+import dev.piton.model.StoredObject;
 import dev.piton.model.Tree;
 import dev.piton.model.TreeId;
 import java.util.HashSet;
-import dev.piton.model.PitonException;
 import java.util.Iterator;
-import org.slf4j.Logger;
 import java.util.Set;
-import dev.piton.model.BlobId;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import dev.piton.model.ErrorCode;
-import dev.piton.model.StoredObject;
-import dev.piton.model.ObjectId;
+
 /**
  * One pass that copies sealed blobs back into RocksDB. A record lists each copy that main does not
  * need, so that a later pass can delete it. Not thread-safe.

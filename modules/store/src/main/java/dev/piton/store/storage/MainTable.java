@@ -138,7 +138,9 @@ public final class MainTable {
     return findResumption().map(Resumption::originalId).orElse(current);
   }
 
-  /** Continues the history as {@code id}, whose sequences after {@code sharedSequence} are reused. */
+  /**
+   * Continues the history as {@code id}, whose sequences after {@code sharedSequence} are reused.
+   */
   public void recordResumption(WriteBuffer buffer, long index, long sharedSequence, HistoryId id) {
     Encoder value = new Encoder().writeVarint(index);
     readOriginalHistoryId().writeTo(value);

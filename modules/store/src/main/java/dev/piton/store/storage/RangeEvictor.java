@@ -1,27 +1,27 @@
 package dev.piton.store.storage;
 
-import dev.piton.api.Tip;
-import java.util.function.Supplier;
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.DraftState;
 import dev.piton.api.RefName;
-import dev.piton.model.BlobId;
+import dev.piton.api.Tip;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.ObjectKind;
 import dev.piton.model.TreeId;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Drops the packs of blobs that a bucket holds, and keeps loose copies of the blobs that are in
- * use, as far as the disk has space for them. Trees and indexes are never evicted, and no entry's effect reads a blob, so applying one
- * never reads the bucket. Only the thread that seals may use it.
+ * use, as far as the disk has space for them. Trees and indexes are never evicted, and no entry's
+ * effect reads a blob, so applying one never reads the bucket. Only the thread that seals may use
+ * it.
  */
 public final class RangeEvictor {
   /** With drafts on every base, their whole roots would keep every version of every file. */

@@ -1,13 +1,15 @@
 package dev.piton.store.land;
 
+import static dev.piton.testing.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piton.model.ErrorCode;
+import dev.piton.model.PitonException;
 import dev.piton.store.replication.StoreCounters;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
-import dev.piton.model.ErrorCode;
-import dev.piton.model.PitonException;
-import static dev.piton.testing.Conditions.waitUntil;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class WriteThrottleTest {
   private static final int MIB = 1 << 20;
 
