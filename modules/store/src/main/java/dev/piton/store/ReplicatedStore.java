@@ -96,6 +96,7 @@ final class ReplicatedStore implements Store {
   private final UploadCollector uploadCollector;
   private final StaleDraftRepair draftRepair;
   private final StorePacks packs;
+  private final HistoryResumption resumption;
   private final @Nullable Archiver archiver;
 
   private ReplicatedStore(
@@ -187,6 +188,9 @@ final class ReplicatedStore implements Store {
             peers,
             () -> Math.min(blameFollower.getDerivedSequence(), gitFollower.getDerivedSequence()));
     uploader.getThrottle().setRateSource(packs.getImportThrottle()::readLowestRate);
+    resumption =
+        new HistoryResumption(
+            options.nodeId(), storage, log, logClient, peers, services.getRegistry());
     versionThread =
         Thread.ofVirtual()
             .name("piton-cluster-version")
@@ -479,6 +483,7 @@ final class ReplicatedStore implements Store {
   @Override
   public void close() {
     versionThread.interrupt();
+    resumption.close();
 
     uploadCollector.close();
     draftRepair.close();

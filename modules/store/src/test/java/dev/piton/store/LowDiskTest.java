@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.api.DraftUpdate;
 import dev.piton.api.FileEdit;
+import dev.piton.api.RebaseCheck;
 import dev.piton.consensus.LogStatus;
 import dev.piton.consensus.ReplicatedLog;
 import dev.piton.consensus.Voter;
@@ -66,7 +67,12 @@ class LowDiskTest extends ClusterTestBase {
             null);
     var options =
         new StoreOptions(
-            directory.resolve("replica"), "0", RESERVE_BYTES, fatalErrors::add, bucketOptions);
+            directory.resolve("replica"),
+            "0",
+            RESERVE_BYTES,
+            fatalErrors::add,
+            bucketOptions,
+            RebaseCheck.NONE);
     storage = Storage.open(options.dataDirectory(), fatalErrors::add);
     storage.getSealed().setEvictedPacks(new BucketPacks(bucketOptions.opener()));
     machine = new StoreStateMachine(storage, new StoreCounters(), fatalErrors::add);

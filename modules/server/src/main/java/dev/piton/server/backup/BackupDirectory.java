@@ -157,7 +157,9 @@ public final class BackupDirectory implements AutoCloseable {
         Files.createDirectories(
             directory.resolve(FILES_NAME),
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-    boolean isTrusted = BackupVerifier.isTrusted(previous) && Files.notExists(directory.resolve(DAMAGE_MARKER_NAME));
+    boolean isTrusted =
+        BackupVerifier.isTrusted(previous)
+            && Files.notExists(directory.resolve(DAMAGE_MARKER_NAME));
     Set<String> intactFiles =
         isTrusted ? findUnmodifiedFiles(requireNonNull(previous), manifestFile) : new HashSet<>();
     for (String sha256 : listStoredFiles()) {

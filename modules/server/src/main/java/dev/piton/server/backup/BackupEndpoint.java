@@ -1,6 +1,5 @@
 package dev.piton.server.backup;
 
-import java.util.Optional;
 import dev.piton.api.Tip;
 import dev.piton.client.PitonClient;
 import dev.piton.client.protocol.Headers;
@@ -13,6 +12,7 @@ import dev.piton.store.Store;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 
 /** {@code POST /v1/backup}: a store streams a checkpoint, and a cache relays it. Thread-safe. */

@@ -1,6 +1,5 @@
 package dev.piton.server.backup;
 
-import java.util.Optional;
 import dev.piton.client.PitonClient;
 import dev.piton.io.FileOperations;
 import dev.piton.model.PitonException;
@@ -16,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.Future;
@@ -95,7 +95,9 @@ public final class VerificationEndpoint {
           ProgressLines.writeUntilDone(
               exchange,
               task,
-              () -> new VerificationReport(storeName, verification.checkCount, List.of(), null, null));
+              () ->
+                  new VerificationReport(
+                      storeName, verification.checkCount, List.of(), null, null));
       if (task.state() != Future.State.SUCCESS) {
         String error = "the verification failed: " + task.exceptionNow().getMessage();
         exchange.setOutcome(error);

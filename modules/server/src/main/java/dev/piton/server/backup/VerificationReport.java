@@ -1,11 +1,11 @@
 package dev.piton.server.backup;
 
-import dev.piton.model.PitonException;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.piton.api.Caller;
 import dev.piton.client.PitonClient;
+import dev.piton.model.PitonException;
 import dev.piton.store.storage.StorageVerifier;
 import java.io.IOException;
 import java.util.List;
@@ -48,12 +48,13 @@ public record VerificationReport(
       boolean isRoutine,
       LongConsumer progressSink)
       throws IOException {
-    VerificationReport last = ProgressLines.readLastLine(
-        client.openStream(caller, PATH, new Request(storeName, isRoutine ? true : null)),
-        storeName,
-        VerificationReport.class,
-        report -> report.summary() != null || report.error() != null,
-        report -> progressSink.accept(report.checkCount()));
+    VerificationReport last =
+        ProgressLines.readLastLine(
+            client.openStream(caller, PATH, new Request(storeName, isRoutine ? true : null)),
+            storeName,
+            VerificationReport.class,
+            report -> report.summary() != null || report.error() != null,
+            report -> progressSink.accept(report.checkCount()));
     if (last.error() != null) {
       throw PitonException.unavailable(last.error());
     }

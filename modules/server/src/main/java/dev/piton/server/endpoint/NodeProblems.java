@@ -1,9 +1,9 @@
 package dev.piton.server.endpoint;
 
-import io.micrometer.core.instrument.MeterRegistry;
-import java.util.List;
-import java.util.ArrayList;
 import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * The alerts of deploy/alerts.yml that one node's gauges decide, and that no other field of its

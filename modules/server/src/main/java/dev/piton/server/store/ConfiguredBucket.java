@@ -1,10 +1,10 @@
 package dev.piton.server.store;
 
-import dev.piton.bucket.MountGuard;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.bucket.Bucket;
 import dev.piton.bucket.DirectoryBucket;
+import dev.piton.bucket.MountGuard;
 import dev.piton.bucket.S3Provider;
 import dev.piton.config.BucketConfig;
 import dev.piton.store.archive.BucketOptions;

@@ -1,6 +1,5 @@
 package dev.piton.server.store;
 
-import java.util.OptionalInt;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.consensus.LogStatus;
@@ -13,6 +12,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -172,7 +172,8 @@ final class DiscardRule {
             && otherNames.size() + 1 > voterNames.size() / 2
         ? OptionalInt.of(
             REPAIR_DELAY_SECONDS
-                * (1 + (int) otherNames.stream().filter(other -> other.compareTo(name) < 0).count()))
+                * (1
+                    + (int) otherNames.stream().filter(other -> other.compareTo(name) < 0).count()))
         : OptionalInt.empty();
   }
 }

@@ -1,14 +1,13 @@
 package dev.piton.server.store;
 
-import dev.piton.store.archive.BucketOptions;
-import org.jspecify.annotations.Nullable;
-import dev.piton.store.archive.PackDownloads;
 import dev.piton.consensus.CorruptLogException;
 import dev.piton.consensus.ReplicatedLogOptions;
 import dev.piton.consensus.jraft.Replica;
 import dev.piton.consensus.recovery.PeerSurvey;
 import dev.piton.consensus.storage.ReplicaFiles;
 import dev.piton.io.FileOperations;
+import dev.piton.store.archive.BucketOptions;
+import dev.piton.store.archive.PackDownloads;
 import dev.piton.store.replication.SnapshotRebuild;
 import dev.piton.store.storage.CheckpointFiles;
 import java.io.IOException;
@@ -17,6 +16,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.HexFormat;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,7 +25,11 @@ import org.slf4j.LoggerFactory;
  * rebuilds the snapshot if that is not enough. After a crash at any step, a new repair completes
  * it.
  */
-record SnapshotRepair(ReplicatedLogOptions options, Path databaseFiles, Path workDirectory, BucketOptions.@Nullable Opener bucket) {
+record SnapshotRepair(
+    ReplicatedLogOptions options,
+    Path databaseFiles,
+    Path workDirectory,
+    BucketOptions.@Nullable Opener bucket) {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotRepair.class);
 
   /** Closes the stopped {@code log} last, since it serves the repairs of other witnesses. */

@@ -1,8 +1,7 @@
 package dev.piton.server.store;
 
-import dev.piton.config.BucketConfig;
-import java.util.OptionalInt;
 import dev.piton.client.HttpTransport;
+import dev.piton.config.BucketConfig;
 import dev.piton.config.NodeConfig;
 import dev.piton.consensus.CorruptLogException;
 import dev.piton.consensus.ReplicatedLogOptions;
@@ -25,6 +24,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Supplier;

@@ -1,6 +1,5 @@
 package dev.piton.server.store;
 
-import dev.piton.store.archive.BucketOptions;
 import dev.piton.api.Deadline;
 import dev.piton.consensus.CommittedEntry;
 import dev.piton.consensus.CorruptLogException;
@@ -12,6 +11,7 @@ import dev.piton.consensus.recovery.PeerState;
 import dev.piton.consensus.storage.LogPosition;
 import dev.piton.consensus.storage.ReplicaFiles;
 import dev.piton.model.PitonException;
+import dev.piton.store.archive.BucketOptions;
 import dev.piton.store.replication.CommitProof;
 import dev.piton.store.replication.LoggedWrites;
 import dev.piton.store.replication.SnapshotRebuild;
@@ -110,7 +110,8 @@ final class Witness implements AutoCloseable {
   }
 
   /**
-   * It runs only when no other store may be able to send a snapshot. It serves its own records to other witnesses until it closes its log.
+   * It runs only when no other store may be able to send a snapshot. It serves its own records to
+   * other witnesses until it closes its log.
    */
   private boolean repairSnapshot(ReplicatedLogOptions options, Replica currentLog) {
     long startNanos = System.nanoTime();

@@ -1,7 +1,5 @@
 package dev.piton.systemtests.operations;
 
-import java.nio.file.attribute.FileTime;
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.io.FileOperations;
@@ -13,6 +11,8 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Random;

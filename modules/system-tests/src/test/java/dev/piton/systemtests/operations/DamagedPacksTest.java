@@ -1,31 +1,33 @@
 package dev.piton.systemtests.operations;
 
-import java.util.Comparator;
-import java.util.Random;
-import dev.piton.systemtests.harness.TestCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.piton.io.FileOperations;
 import dev.piton.model.Digest;
 import dev.piton.systemtests.harness.CommandResult;
-import org.junit.jupiter.api.Test;
-import java.util.ArrayList;
-import java.util.List;
-import java.time.Duration;
 import dev.piton.systemtests.harness.HttpApi;
-import dev.piton.systemtests.harness.TestNode;
 import dev.piton.systemtests.harness.Polling;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.util.Collections;
-import dev.piton.systemtests.harness.TestCluster;
-import java.io.RandomAccessFile;
-import java.nio.charset.StandardCharsets;
 import dev.piton.systemtests.harness.ScratchDirectory;
-import org.junit.jupiter.api.AutoClose;
-import java.util.Map;
 import dev.piton.systemtests.harness.Signal;
+import dev.piton.systemtests.harness.TestCluster;
+import dev.piton.systemtests.harness.TestCommand;
+import dev.piton.systemtests.harness.TestNode;
+import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
 /** Damage in the packs that no intact store can replace. */
 class DamagedPacksTest {
   private static final int VERSION_COUNT = 30;
@@ -44,11 +46,16 @@ class DamagedPacksTest {
       assertThat(api.sendRequest("PUT", "/v1/blobs/" + blob, content).statusCode()).isEqualTo(200);
       Map<String, Object> change =
           Map.of(
-              "idempotency_key", blob,
-              "base", api.readTip(),
-              "author", HttpApi.AUTHOR,
-              "message", "change",
-              "files", List.of(Map.of("path", "a", "blob", blob)));
+              "idempotency_key",
+              blob,
+              "base",
+              api.readTip(),
+              "author",
+              HttpApi.AUTHOR,
+              "message",
+              "change",
+              "files",
+              List.of(Map.of("path", "a", "blob", blob)));
       revisions.add(api.postJson("/v1/land", change).get("changeset").asString());
       contents.add(content);
     }

@@ -1,18 +1,18 @@
 package dev.piton.systemtests.operations;
 
-import dev.piton.systemtests.harness.TestCommand;
-import dev.piton.io.FileOperations;
-import dev.piton.systemtests.harness.Polling;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piton.io.FileOperations;
 import dev.piton.model.Digest;
 import dev.piton.systemtests.harness.CommandResult;
 import dev.piton.systemtests.harness.HttpApi;
 import dev.piton.systemtests.harness.Minio;
+import dev.piton.systemtests.harness.Polling;
 import dev.piton.systemtests.harness.ScratchDirectory;
 import dev.piton.systemtests.harness.Signal;
 import dev.piton.systemtests.harness.TestCluster;
+import dev.piton.systemtests.harness.TestCommand;
 import dev.piton.systemtests.harness.TestNode;
 import java.io.IOException;
 import java.net.http.HttpResponse;

@@ -1,20 +1,22 @@
 package dev.piton.systemtests.operations;
 
-import dev.piton.io.FileOperations;
-import dev.piton.systemtests.harness.Polling;
-import dev.piton.systemtests.harness.TestNode;
-import dev.piton.systemtests.harness.TestCluster;
-import dev.piton.systemtests.harness.HttpApi;
-import java.util.Map;
-import java.util.List;
-import dev.piton.systemtests.harness.Signal;
-import java.util.ArrayList;
-import org.junit.jupiter.api.Test;
-import dev.piton.model.Digest;
-import java.io.IOException;
-import java.net.http.HttpResponse;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piton.io.FileOperations;
+import dev.piton.model.Digest;
+import dev.piton.systemtests.harness.HttpApi;
+import dev.piton.systemtests.harness.Polling;
+import dev.piton.systemtests.harness.Signal;
+import dev.piton.systemtests.harness.TestCluster;
+import dev.piton.systemtests.harness.TestNode;
+import java.io.IOException;
+import java.net.http.HttpResponse;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
 class MinorityRecoveryTest {
   private static HttpResponse<byte[]> readFile(HttpApi api, String revision) {
     return api.sendRequest("GET", "/v1/file?path=a&rev=" + revision, new byte[0]);

@@ -1,15 +1,16 @@
 package dev.piton.systemtests.operations;
 
-import org.junit.jupiter.api.AutoClose;
-import dev.piton.systemtests.harness.Signal;
-import java.io.IOException;
-import dev.piton.systemtests.harness.ScratchDirectory;
-import java.nio.file.Files;
-import dev.piton.systemtests.harness.TestCluster;
 import dev.piton.systemtests.harness.Polling;
-import org.junit.jupiter.api.Test;
+import dev.piton.systemtests.harness.ScratchDirectory;
+import dev.piton.systemtests.harness.Signal;
+import dev.piton.systemtests.harness.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
 class StatusProblemsTest {
   @AutoClose private final ScratchDirectory scratch = ScratchDirectory.create();
 
