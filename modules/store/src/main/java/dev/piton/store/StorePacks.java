@@ -53,6 +53,9 @@ public final class StorePacks {
     FileConfirmation confirmation = null;
     if (bucket != null) {
       sealed.setEvictedPacks(new BucketPacks(bucket.opener()));
+      if (bucket.evicts()) {
+        sealed.expectEvictions();
+      }
       confirmation = new FileConfirmation(bucket, options.nodeId(), store.getLog(), peers);
       confirmation.addHandlers(store.getServices(), sealed);
     }

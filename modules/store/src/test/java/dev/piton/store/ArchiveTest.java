@@ -1,5 +1,7 @@
 package dev.piton.store;
 
+import dev.piton.store.entry.UploadCommand;
+import dev.piton.store.entry.StoreCommand;
 import static dev.piton.testing.Conditions.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -438,6 +440,26 @@ class ArchiveTest {
             : Lands.writeUpload("a", Lands.uploadBlob(store, "old".getBytes(UTF_8))));
 
     assertIsLocal(store, OLD_BLOB);
+  }
+
+  @Test
+  void landSendsSealedContentAgainSinceAFollowerMayHaveEvictedIt() throws IOException {
+    Store store = startEvictingStore();
+    bucket.isDown = true;
+    var _ = store.getPacks().startCompaction(Lands.ADMIN, 2);
+    waitUntil(() -> store.getPacks().getStatus().sealedSequence() == 2);
+
+    waitUntil(() -> { // The loose copy is deleted after the range is recorded.
+      int entryCount = cluster.getCommittedEntries().size();
+      store.createDraft(
+          Lands.ADMIN,
+          Lands.createChange(store.readMain().changeset(), Lands.writeUpload("a", OLD_BLOB)));
+      return cluster
+          .streamEntriesAfter(entryCount)
+          .anyMatch(entry ->
+              StoreCommand.decode(entry.data()) instanceof UploadCommand upload
+                  && upload.objects().stream().anyMatch(object -> object.id().equals(OLD_BLOB)));
+    });
   }
 
   @Test

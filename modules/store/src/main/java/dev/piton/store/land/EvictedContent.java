@@ -28,7 +28,7 @@ record EvictedContent(Storage storage, Uploader uploader) {
   private static final int MAX_CONCURRENT_READ_COUNT = 8;
 
   boolean hasEvictedSets() {
-    return storage.getSealed().getLastCatalog().hasEvictedSets();
+    return storage.getSealed().mayHaveEvictedSets();
   }
 
   void uploadForLand(Caller caller, LandRequest request) {

@@ -196,7 +196,7 @@ public final class ObjectTable implements TreeSource {
 
   /** Passes on the content of {@code blob} that only the bucket has. A write stores it again. */
   public void readEvictedObjects(BlobRef blob, Consumer<StoredObject> sink) {
-    if (database.getSealed().getCatalog().hasEvictedSets()) {
+    if (database.getSealed().mayHaveEvictedSets()) {
       listChunks(blob).stream().filter(this::mayNeedBucket).map(this::readObject).forEach(sink);
     }
   }
@@ -209,7 +209,7 @@ public final class ObjectTable implements TreeSource {
   }
 
   private boolean mayNeedBucket(BlobId id) {
-    return findLoose(id) == null && database.getSealed().mayBeEvicted(id);
+    return findLoose(id) == null && database.getSealed().mayNeedBucket(id);
   }
 
   private List<BlobId> listChunks(BlobRef blob) {

@@ -38,6 +38,7 @@ public final class SealedObjects {
   private final ReadWriteLock filesLock = new ReentrantReadWriteLock();
 
   private volatile @Nullable PackCatalog catalog;
+  private volatile boolean expectsEvictions;
   private volatile EvictedPacks evictedPacks = EvictedPacks.NONE;
 
   SealedObjects(Database database) {
@@ -46,6 +47,22 @@ public final class SealedObjects {
 
   public void setEvictedPacks(EvictedPacks source) {
     evictedPacks = source;
+  }
+
+  /** Records that the other stores may have evicted what this one has only sealed. */
+  public void expectEvictions() {
+    expectsEvictions = true;
+  }
+
+  /** Returns whether {@link #mayNeedBucket} can hold for any object. It never blocks. */
+  public boolean mayHaveEvictedSets() {
+    PackCatalog current = getLastCatalog();
+    return current.hasEvictedSets() || (expectsEvictions && !current.getRanges().isEmpty());
+  }
+
+  /** Returns whether this store or another may have the sealed {@code id} only in the bucket. */
+  boolean mayNeedBucket(ObjectId id) {
+    return expectsEvictions ? mayHaveObject(id) : mayBeEvicted(id);
   }
 
   public Path getDirectory() {

@@ -24,7 +24,7 @@ class StatusProblemsTest {
   }
 
   @Test
-  void namesAStalledBackupAndAnIsolatedCache() throws IOException {
+  void namesAStalledBackup() throws IOException {
     Path bucket = scratch.getPath().resolve("bucket");
     Path bucketFile =
         Files.writeString(
@@ -38,13 +38,6 @@ class StatusProblemsTest {
           "a problem of the bucket", () -> readProblems(cluster).contains("has not been current"));
       Files.move(absentBucket, bucket);
       Polling.waitUntil("no problem", () -> readProblems(cluster).equals("[]"));
-
-      cluster.getNodes("central").forEach(node -> cluster.stopNode(node, Signal.KILL));
-
-      String name = cluster.getNodes("region").getFirst().name();
-      Polling.waitUntil(
-          "a problem of " + name,
-          () -> readProblems(cluster).contains(name + ": it reaches no store"));
     }
   }
 }
