@@ -1,7 +1,5 @@
 package dev.piton.store;
 
-import dev.piton.store.entry.UploadCommand;
-import dev.piton.store.entry.StoreCommand;
 import static dev.piton.testing.Conditions.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -22,7 +20,9 @@ import dev.piton.store.archive.ArchivedPolicies;
 import dev.piton.store.archive.Archiver;
 import dev.piton.store.archive.BucketOptions;
 import dev.piton.store.archive.BucketRestore;
+import dev.piton.store.entry.StoreCommand;
 import dev.piton.store.entry.UpdatePolicyCommand;
+import dev.piton.store.entry.UploadCommand;
 import dev.piton.store.storage.Storage;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -62,8 +62,10 @@ record ProbeRound(
         .toList();
   }
 
-  /** Returns whether a log has survived, but the voters without one could have been a quorum.
-   * A leader has every committed entry, or else the empty voters that elected it saw the loss. */
+  /**
+   * Returns whether a log has survived, but the voters without one could have been a quorum. A
+   * leader has every committed entry, or else the empty voters that elected it saw the loss.
+   */
   boolean hasLostQuorum() {
     Set<String> emptyIds = new HashSet<>(lostPeerIds);
     states.forEach((nodeId, state) -> {
@@ -73,7 +75,9 @@ record ProbeRound(
         emptyIds.remove(nodeId);
       }
     });
-    return getHighestPosition().index() > 0 && states.values().stream().noneMatch(PeerState::leader) && getMembership().isQuorum(emptyIds);
+    return getHighestPosition().index() > 0
+        && states.values().stream().noneMatch(PeerState::leader)
+        && getMembership().isQuorum(emptyIds);
   }
 
   long getHighestTerm() {

@@ -2,7 +2,6 @@ package dev.piton.systemtests.operations;
 
 import dev.piton.systemtests.harness.Polling;
 import dev.piton.systemtests.harness.ScratchDirectory;
-import dev.piton.systemtests.harness.Signal;
 import dev.piton.systemtests.harness.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
