@@ -22,6 +22,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.function.Function;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -95,11 +96,9 @@ public final class McpAgentServer implements AgentServer {
       Function<Arguments, Object> handler, McpSchema.CallToolRequest request) {
     JsonNode result;
     try {
-      result =
-          Json.MAPPER.valueToTree(
-              handler.apply(
-                  new Arguments(
-                      Json.MAPPER.valueToTree(requireNonNullElse(request.arguments(), Map.of())))));
+      Arguments arguments = new Arguments(Json.MAPPER.valueToTree(requireNonNullElse(request.arguments(), Map.of())));
+      result = Json.MAPPER.valueToTree(handler.apply(arguments));
+      keepBranch(arguments.getRevision("rev"), result);
     } catch (PitonException e) {
       result =
           Json.MAPPER.valueToTree(
@@ -110,5 +109,17 @@ public final class McpAgentServer implements AgentServer {
         .structuredContent(Json.MAPPER.treeToValue(result, Map.class))
         .isError(result.has("error"))
         .build();
+  }
+
+
+  /**
+   * A branch's tip may be a changeset of main or of an import, so its id alone would make a later
+   * proposal lose the branch.
+   */
+  private static void keepBranch(Revision revision, JsonNode result) {
+    if (revision.findBranch() != null && result instanceof ObjectNode object && object.hasNonNull("changeset")) {
+      ChangesetId id = ChangesetId.parse(object.get("changeset").asString());
+      object.put("changeset", revision.pinTo(id).toString());
+    }
   }
 }

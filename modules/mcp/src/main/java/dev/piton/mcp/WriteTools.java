@@ -28,13 +28,17 @@ record WriteTools(PitonClient client, String defaultAuthor) {
 
   private record Draft(ChangesetId changeset) {}
 
-  private record Landing(ChangesetId changeset, long sequence, boolean replayed) {}
+  private record Landing(ChangesetId changeset, @Nullable Long sequence, boolean replayed) {}
 
   /**
    * The base is an id, since edits of what was read at an earlier main would overwrite later lands.
    */
   Object proposeChange(Arguments arguments) {
-    ChangesetId base = ChangesetId.parse(arguments.getText("base"));
+    Revision revision = Revision.parse(arguments.getText("base"));
+    if (!(revision instanceof Revision.Id) && !(revision instanceof Revision.Branch && !revision.isMoving())) {
+      throw PitonException.invalidRequest("base=" + revision + " is not the changeset of an earlier result");
+    }
+    ChangesetId base = revision.resolveId(client);
     List<Arguments> edits = arguments.getObjects("files");
     FileEdits parser = new FileEdits(client, List.of(base), edits);
     List<FileEdit> files =
@@ -51,17 +55,19 @@ record WriteTools(PitonClient client, String defaultAuthor) {
             arguments.getText("message"),
             files,
             arguments.getPaths("require_unchanged"));
-    return new Draft(client.createDraft(client.getCaller(), change));
+    return new Draft(client.createDraft(client.getCaller(), change.withBranch(revision.findBranch())));
   }
 
   Object rebaseDraft(Arguments arguments) {
-    List<Resolution> resolutions = parseResolutions(arguments, arguments.getRevision("onto"));
+    ChangesetId draft = ChangesetId.parse(arguments.getText("draft"));
+    Revision onto =
+        arguments.findText("onto") != null ? arguments.getRevision("onto") : Revision.ofTip(client.readChangeset(draft).findBranch());
+    List<Resolution> resolutions = parseResolutions(arguments, onto);
     try {
       return new Draft(
           client.rebaseDraft(
               client.getCaller(),
-              ChangesetId.parse(arguments.getText("draft")),
-              arguments.getRevision("onto"),
+              draft, onto,
               resolutions,
               AuthorRights.DEFAULT));
     } catch (ConflictException e) {
@@ -70,7 +76,7 @@ record WriteTools(PitonClient client, String defaultAuthor) {
           "read each conflict's merged blob, and call rebase again with this onto and one resolution for each path",
           Map.of(
               "onto",
-              e.getOnto(),
+              e.getOntoRevision().toString(),
               "draft",
               requireNonNull(e.getDraft()),
               "conflict_count",
@@ -119,14 +125,15 @@ record WriteTools(PitonClient client, String defaultAuthor) {
             + (squashMessage == null
                 ? ""
                 : "-" + Digest.compute(FileEdits.encodeText(squashMessage)));
-    LandRequest request = new LandRequest.OfDraft(key, draft, List.of(), List.of(), squashMessage);
+    String branch = client.readChangeset(draft).findBranch();
+ LandRequest request = new LandRequest.OfDraft(key, draft, List.of(), List.of(), squashMessage).withBranch(branch);
     return switch (LandReplays.sendLand(client, client.getCaller(), request, false)) {
       case LandResult.Landed landed ->
-          new Landing(landed.changeset(), landed.sequence(), landed.isReplayed());
+          new Landing(landed.changeset(), landed.findSequence(), landed.isReplayed());
       case LandResult.Conflict conflict ->
           Failure.of(
               "conflict",
-              "main has changed these paths since the draft's base; call rebase, and land its result",
+              RefName.describeTarget(branch) + " has changed these paths since the draft's base; call rebase, and land its result",
               Map.of("paths", conflict.paths().stream().limit(MAX_LISTED_COUNT).toList()));
       case LandResult.Unknown unknown ->
           Failure.of(

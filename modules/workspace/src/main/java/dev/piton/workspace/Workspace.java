@@ -393,6 +393,12 @@ public final class Workspace implements AutoCloseable {
 
   public void checkNoPendingRebase() {
     PendingRebase rebase = findPendingRebase();
+    if (rebase != null && rebase.isCherryPick()) {
+      throw new PitonException(
+          ErrorCode.CONFLICT,
+          "a cherry-pick is in progress; resolve any conflicts and run piton commit --resolved, or leave it with piton update --merge --rev "
+              + getState().base().getTip().pinTo(rebase.onto()));
+    }
     if (rebase != null) {
       throw new PitonException(
           ErrorCode.CONFLICT,

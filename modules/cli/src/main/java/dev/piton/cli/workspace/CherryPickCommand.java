@@ -33,7 +33,7 @@ public final class CherryPickCommand implements Subcommand {
   @Option(
       names = "--merge",
       description =
-          "Create no draft: move the workspace to --onto, and leave the edits in its files, with conflict markers.")
+          "Create no draft yet: write the result to the workspace, with conflict markers. The next commit or land finishes it.")
   private boolean keepsConflicts;
 
   @Mixin private JsonOption json;
@@ -54,7 +54,7 @@ public final class CherryPickCommand implements Subcommand {
     }
     try {
       ChangesetId draft =
-          invocation.getClient().cherryPickChangeset(invocation.getCaller(), id, onto, List.of());
+          CherryPicks.ensureOpenDraft(invocation.getRepository(), invocation.getClient(), invocation.getCaller(), id, onto);
       Workspaces.printChangeset(invocation, json, new Base(draft, null));
     } catch (ConflictException e) {
       throw Workspaces.describeConflict("the changeset", e);

@@ -47,7 +47,8 @@ public final class CommitCommand implements Subcommand {
   }
 
   private void commitChanges(Invocation invocation, Workspace workspace, Caller caller) {
-    if (idempotency.findKey() != null && workspace.findPendingRebase() != null) {
+    PendingRebase pending = workspace.findPendingRebase();
+if (idempotency.findKey() != null && pending != null && !pending.isCherryPick()) {
       throw new CommandException(
           ExitCode.USAGE,
           "--idempotency-key cannot finish a rebase; run piton commit --resolved without it");
@@ -56,8 +57,7 @@ public final class CommitCommand implements Subcommand {
     Workspaces.runAfterRebase(
         invocation,
         workspace,
-        request,
-        hasRebased -> {
+        request, !options.hasAuthor(), hasRebased -> {
           Base result =
               isAmendment
                   ? new Base(Amendments.amendDraft(workspace, request, !options.hasAuthor()), null)

@@ -112,8 +112,7 @@ public final class LandCommand implements Subcommand {
                 Workspaces.runAfterRebase(
                     invocation,
                     workspace,
-                    request,
-                    _ -> landChanges(invocation, workspace, request));
+                    request, !options.hasAuthor(), _ -> landChanges(invocation, workspace, request));
                 Workspaces.reportNewFiles(invocation, workspace);
               });
           Workspaces.warnOfExposedFiles(invocation, workspace.getMarks().getNewlyExposedPaths());

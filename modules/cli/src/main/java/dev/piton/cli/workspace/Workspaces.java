@@ -97,14 +97,15 @@ public final class Workspaces {
    * the rebase stays listed, so a warning names it.
    */
   static void runAfterRebase(
-      Invocation invocation, Workspace workspace, CommitRequest request, Consumer<Boolean> action) {
-    boolean hasRebased = createRebases(invocation, workspace).finishRebase(request);
+      Invocation invocation, Workspace workspace, CommitRequest request, boolean keepsAuthor, Consumer<Boolean> action) {
+    boolean isPick = CherryPicks.finishPick(workspace, request, keepsAuthor);
+ boolean hasRebased = isPick || createRebases(invocation, workspace).finishRebase(request);
     Base base = workspace.getState().base();
     try {
       action.accept(hasRebased);
     } catch (RuntimeException e) {
       if (hasRebased && base.isDraft()) {
-        invocation.printWarning("the rebase was completed as draft " + base.changeset());
+        invocation.printWarning((isPick ? "the cherry-pick" : "the rebase") + " was completed as draft " + base.changeset());
       }
       throw e;
     }

@@ -107,6 +107,8 @@ final class LeaderLander implements AutoCloseable {
       }
     }
     try {
+      // Another leader ignores this one's locks and attempts, so the land is tied to this term.
+      attempt.checkedTerm = logClient.getLeaderTerm();
       Runnable release = admission.admitWrite(weight);
       var _ = attempt.completion.thenRun(release);
       if (request instanceof LandRequest.OnBranch land) {
@@ -128,7 +130,7 @@ final class LeaderLander implements AutoCloseable {
   /**
    * Applies every earlier update and land of the changes of {@code requireOpen}, and excludes later
    * ones until {@code attempt} ends. The same holds for amendments, moves and other lands of the
-   * land's own changes. Another leader ignores the lock, so the land is tied to this term.
+   * land's own changes. 
    */
   private void lockChanges(LandRequest.OfDraft land, Attempt attempt) {
     Map<ChangesetId, ChangesetId> landedDrafts =
@@ -147,10 +149,6 @@ final class LeaderLander implements AutoCloseable {
             land.squashMessage() != null,
             Deadline.after(LogClient.LEADER_TIMEOUT));
     var _ = attempt.completion.thenRun(release);
-    attempt.checkedTerm = logClient.getLeaderTerm();
-    if (attempt.checkedTerm.isEmpty()) {
-      throw PitonException.unavailable("the leader changed before the land");
-    }
     if (!land.requireOpen().isEmpty()) {
       logClient.awaitReadIndex();
     }
@@ -181,8 +179,12 @@ final class LeaderLander implements AutoCloseable {
         }
       } catch (PitonException e) {
         if (isStateCurrent || e.getCode().isTransient()) {
+          checkTerm(attempt);
           throw LandRejections.markIfSettled(e);
         }
+      }
+      if (!(verdict instanceof LandPreparer.Settled(LandResult.Landed _))) {
+        checkTerm(attempt);
       }
       if (land != null) {
         Policy policy = logClient.getFence().getWritePolicy();
@@ -224,6 +226,13 @@ final class LeaderLander implements AutoCloseable {
       }
     } while (!deadline.isExpired());
     throw PitonException.unavailable("the land was not sequenced in time");
+  }
+
+  /** After a change of leader, the key may have landed between the reads of one evaluation. */
+  private void checkTerm(Attempt attempt) {
+    if (attempt.checkedTerm.isEmpty() || !attempt.checkedTerm.equals(logClient.getLeaderTerm())) {
+      throw PitonException.unavailable("the leader changed before the land");
+    }
   }
 
   private LandPreparer.Verdict evaluateRequest(

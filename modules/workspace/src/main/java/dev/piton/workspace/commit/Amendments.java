@@ -55,6 +55,16 @@ public final class Amendments {
               + base.changeset()
               + ", which has landed; --amend needs a draft");
     }
+    Repository repository = workspace.getRepository();
+    Lineage lineage = Lineage.ofRewrite(repository, Lineage.Kind.AMENDMENT, base.changeset());
+    Change change = buildChange(workspace, request, keepsAuthor, lineage);
+    ChangesetId amended = publishAmendment(repository, request.caller(), base.changeset(), change);
+    moveToDraft(workspace, request, amended);
+    return amended;
+  }
+
+  /** Returns the edits of the workspace's top draft and the selected local ones, as one change. */
+  static Change buildChange(Workspace workspace, CommitRequest request, boolean keepsAuthor, Lineage lineage) {
     WorkspaceStatus status = workspace.getStatusOf(request.paths());
     workspace.checkPathsExist(request.paths(), status.scan());
     ChangeBuilder.checkNames(status.scan());
@@ -63,31 +73,31 @@ public final class Amendments {
       ChangeBuilder.checkMessage(request);
     }
     Repository repository = workspace.getRepository();
-    Changeset draft = repository.readChangeset(base.changeset());
+    Changeset draft = repository.readChangeset(workspace.getState().base().changeset());
     Description old = draft.description();
     List<FileEdit> localEdits =
         ChangeBuilder.buildEdits(workspace, status, request.caller(), status.scan().changes());
     PathValues parent = readParentValues(repository, draft, localEdits);
     Squash squash =
         new Squash(parent::getFile).addDraft(draft, repository::readObject).addEdits(localEdits);
-    Lineage lineage = Lineage.ofRewrite(repository, Lineage.Kind.AMENDMENT, base.changeset());
     List<RepositoryPath> requiredPaths = new ArrayList<>(request.requireUnchanged());
     requiredPaths.addAll(Text.parsePaths(Blobs.readText(repository, old.requireUnchanged())));
-    Change change =
-        new Change(
+    return new Change(
             requireNonNull(draft.parent()),
             keepsAuthor ? old.author() : request.author(),
             Objects.requireNonNullElseGet(
                 request.message(), () -> Blobs.readText(repository, old.message())),
             listChangedEdits(squash, parent),
             requiredPaths,
-            squash.hasCollision() ? lineage.withCollision() : lineage);
-    ChangesetId amended = publishAmendment(repository, request.caller(), base.changeset(), change);
+            squash.hasCollision() || Lineage.hasCollision(draft) ? lineage.withCollision() : lineage);
+  }
+
+  /** Moves the workspace to the draft of {@link #buildChange}, which has the selected files. */
+  static void moveToDraft(Workspace workspace, CommitRequest request, ChangesetId draft) {
     PathSelection selection = PathSelection.of(request.paths());
     workspace.moveBase(
-        new UpdateRequest(new Revision.Id(amended), List.of(), true, selection::contains),
+        new UpdateRequest(new Revision.Id(draft), List.of(), true, selection::contains),
         state -> state.withoutUnresolvedPaths(selection::contains));
-    return amended;
   }
 
   private static PathValues readParentValues(
@@ -116,7 +126,7 @@ public final class Amendments {
             .toList();
     if (edits.isEmpty()) {
       throw new WorkspaceException(
-          "the amended draft would change nothing; to withdraw the draft, run piton abandon");
+          "the amended draft would change nothing; to withdraw the draft, run piton abandon, and to leave a cherry-pick, piton update --merge --rev with its --onto");
     }
     return edits;
   }

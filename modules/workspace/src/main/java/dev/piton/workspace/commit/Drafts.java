@@ -84,7 +84,7 @@ public final class Drafts {
     return draft;
   }
 
-  private static ChangesetId listDraft(
+  static ChangesetId listDraft(
       Workspace workspace, Caller caller, String command, Change change) {
     if (KeyedDrafts.hasKey(caller)) {
       Repository repository = workspace.getRepository();

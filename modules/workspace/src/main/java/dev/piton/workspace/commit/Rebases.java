@@ -467,7 +467,7 @@ public record Rebases(Workspace workspace, Rewrites rewrites, Caller caller, Aut
   }
 
   /** The server resolves a draft whole, so a review of some of its files cannot complete it. */
-  private static void checkSelected(CommitRequest request, Set<RepositoryPath> conflictPaths) {
+  static void checkSelected(CommitRequest request, Set<RepositoryPath> conflictPaths) {
     PathSelection selection = PathSelection.of(request.paths());
     List<RepositoryPath> omittedPaths =
         conflictPaths.stream().filter(path -> !selection.contains(path)).sorted().toList();

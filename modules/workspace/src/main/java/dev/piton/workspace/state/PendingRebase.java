@@ -42,6 +42,16 @@ public record PendingRebase(
   public record Progress(
       ChangesetId conflictingDraft, List<Resolution> resolutions, boolean restores) {}
 
+  /** A cherry-pick of {@code source} has no conflicting draft, so its preview stands for one. */
+  public static PendingRebase ofCherryPick(
+      ChangesetId source, ChangesetId onto, ChangesetId preview, List<RepositoryPath> conflictPaths) {
+    return new PendingRebase(source, onto, preview, conflictPaths, List.of(), new Progress(preview, List.of(), false));
+  }
+
+  public boolean isCherryPick() {
+    return progress != null && progress.conflictingDraft.equals(preview);
+  }
+
   public static @Nullable PendingRebase findRebase(LockedWorkspace workspace, Base base) {
     byte[] bytes = Directories.findContent(workspace.getMetadata(), FILE_NAME);
     if (bytes == null) {
