@@ -29,6 +29,10 @@
     </dependency>
     <dependency>
       <groupId>dev.piton</groupId>
+      <artifactId>piton-merge</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.piton</groupId>
       <artifactId>piton-query</artifactId>
     </dependency>
     <dependency>

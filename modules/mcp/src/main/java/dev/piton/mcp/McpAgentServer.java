@@ -3,10 +3,12 @@ package dev.piton.mcp;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.piton.api.Revision;
 import dev.piton.cli.framework.AgentServer;
 import dev.piton.cli.framework.Invocation;
 import dev.piton.client.PitonClient;
 import dev.piton.client.protocol.Json;
+import dev.piton.model.ChangesetId;
 import dev.piton.model.PitonException;
 import io.modelcontextprotocol.json.McpJsonMapper;
 import io.modelcontextprotocol.json.jackson3.JacksonMcpJsonMapper;
@@ -22,8 +24,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.function.Function;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Serves the tools that {@code tools.json} describes. The SDK checks each call against its schema.
@@ -96,7 +98,8 @@ public final class McpAgentServer implements AgentServer {
       Function<Arguments, Object> handler, McpSchema.CallToolRequest request) {
     JsonNode result;
     try {
-      Arguments arguments = new Arguments(Json.MAPPER.valueToTree(requireNonNullElse(request.arguments(), Map.of())));
+      Arguments arguments =
+          new Arguments(Json.MAPPER.valueToTree(requireNonNullElse(request.arguments(), Map.of())));
       result = Json.MAPPER.valueToTree(handler.apply(arguments));
       keepBranch(arguments.getRevision("rev"), result);
     } catch (PitonException e) {
@@ -111,13 +114,14 @@ public final class McpAgentServer implements AgentServer {
         .build();
   }
 
-
   /**
    * A branch's tip may be a changeset of main or of an import, so its id alone would make a later
    * proposal lose the branch.
    */
   private static void keepBranch(Revision revision, JsonNode result) {
-    if (revision.findBranch() != null && result instanceof ObjectNode object && object.hasNonNull("changeset")) {
+    if (revision.findBranch() != null
+        && result instanceof ObjectNode object
+        && object.hasNonNull("changeset")) {
       ChangesetId id = ChangesetId.parse(object.get("changeset").asString());
       object.put("changeset", revision.pinTo(id).toString());
     }

@@ -14,16 +14,28 @@ import dev.piton.api.query.PageRequest;
 import dev.piton.client.PitonClient;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.FileMode;
+import dev.piton.model.Limits;
 import dev.piton.model.RepositoryPath;
 import dev.piton.query.grep.LinePattern;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The tools that find files by name and by content. Thread-safe. */
 record SearchTools(PitonClient client) {
   private static final int DEFAULT_LIMIT = 100;
+  private static final int MAX_GLOB_COUNT = 256;
+  private static final Pattern GLOB_SYNTAX = Pattern.compile("[*?\\[]");
+  private static final Pattern INNERMOST_BRACES =
+      Pattern.compile("(?<!\\\\)\\{([^{},]*+,[^{}]*+)\\}");
   private static final int MAX_LINE_LENGTH = 300;
 
   /** A call that has found nothing for this long returns its cursor. */
@@ -38,7 +50,8 @@ record SearchTools(PitonClient client) {
     RepositoryPath directory =
         RepositoryPath.parseSelector(requireNonNullElse(arguments.findText("path"), "."));
     FileSelection files =
-        new FileSelection(List.of(directory), List.of(), List.of(), arguments.getTexts("globs"));
+        new FileSelection(
+            List.of(directory), List.of(), List.of(), expandBraces(arguments.getTexts("globs")));
     ListPage page =
         readFirstResults(
             arguments,
@@ -47,7 +60,7 @@ record SearchTools(PitonClient client) {
                     ? client.listFiles(revision, directory, false, request)
                     : client.findFiles(revision, files, request),
             ListPage::entries);
-    checkPathsExist(page, page.entries(), files);
+
     return new Listing(
         page.changeset(),
         page.entries().stream()
@@ -64,8 +77,13 @@ record SearchTools(PitonClient client) {
             new FileSelection(
                 arguments.getPaths("paths"),
                 arguments.getPaths("exclude"),
-                List.of(),
-                arguments.getTexts("globs")),
+                expandBraces(arguments.getTexts("exclude")).stream()
+                    .filter(text ->
+                        GLOB_SYNTAX.matcher(text).find()
+                            || !arguments.getTexts("exclude").contains(text))
+                    .map(glob -> ":(exclude,glob)" + glob)
+                    .toList(),
+                expandBraces(arguments.getTexts("globs"))),
             (arguments.getFlag("ignore_case") ? "(?i)" : "")
                 + (arguments.getFlag("literal") ? LinePattern.quoteLiteral(pattern) : pattern),
             arguments.getFlag("first_match"));
@@ -82,6 +100,29 @@ record SearchTools(PitonClient client) {
             })
             .toList();
     return new GrepPage(page.changeset(), page.sequence(), matches, page.next());
+  }
+
+  /**
+   * Agents write {@code *.{ts,tsx}}, which Git's globs take literally. The result has both
+   * readings.
+   */
+  private static List<String> expandBraces(List<String> globs) {
+    Set<String> result = new LinkedHashSet<>(globs);
+    Deque<String> pending = new ArrayDeque<>(globs);
+    Set<String> visited = new HashSet<>();
+    while (!pending.isEmpty()) {
+      String glob = pending.pop();
+      Matcher braces = INNERMOST_BRACES.matcher(glob);
+      if (!braces.find()) {
+        result.add(glob);
+        Limits.checkLimit("expanded globs count", result.size(), MAX_GLOB_COUNT);
+      } else if (visited.add(glob)) {
+        for (String choice : braces.group(1).split(",", -1)) {
+          pending.push(glob.substring(0, braces.start()) + choice + glob.substring(braces.end()));
+        }
+      }
+    }
+    return List.copyOf(result);
   }
 
   /** Skips the empty pages of a long search, which a model could take for its end. */

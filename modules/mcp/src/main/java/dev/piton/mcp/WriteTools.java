@@ -8,6 +8,7 @@ import dev.piton.api.FileEdit;
 import dev.piton.api.LandReplays;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
+import dev.piton.api.RefName;
 import dev.piton.api.Revision;
 import dev.piton.api.query.AuthorRights;
 import dev.piton.api.query.ConflictException;
@@ -16,6 +17,7 @@ import dev.piton.client.PitonClient;
 import dev.piton.model.BlobId;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Digest;
+import dev.piton.model.PitonException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -35,8 +37,10 @@ record WriteTools(PitonClient client, String defaultAuthor) {
    */
   Object proposeChange(Arguments arguments) {
     Revision revision = Revision.parse(arguments.getText("base"));
-    if (!(revision instanceof Revision.Id) && !(revision instanceof Revision.Branch && !revision.isMoving())) {
-      throw PitonException.invalidRequest("base=" + revision + " is not the changeset of an earlier result");
+    if (!(revision instanceof Revision.Id)
+        && !(revision instanceof Revision.Branch && !revision.isMoving())) {
+      throw PitonException.invalidRequest(
+          "base=" + revision + " is not the changeset of an earlier result");
     }
     ChangesetId base = revision.resolveId(client);
     List<Arguments> edits = arguments.getObjects("files");
@@ -55,21 +59,20 @@ record WriteTools(PitonClient client, String defaultAuthor) {
             arguments.getText("message"),
             files,
             arguments.getPaths("require_unchanged"));
-    return new Draft(client.createDraft(client.getCaller(), change.withBranch(revision.findBranch())));
+    return new Draft(
+        client.createDraft(client.getCaller(), change.withBranch(revision.findBranch())));
   }
 
   Object rebaseDraft(Arguments arguments) {
     ChangesetId draft = ChangesetId.parse(arguments.getText("draft"));
     Revision onto =
-        arguments.findText("onto") != null ? arguments.getRevision("onto") : Revision.ofTip(client.readChangeset(draft).findBranch());
+        arguments.findText("onto") != null
+            ? arguments.getRevision("onto")
+            : Revision.ofTip(client.readChangeset(draft).findBranch());
     List<Resolution> resolutions = parseResolutions(arguments, onto);
     try {
       return new Draft(
-          client.rebaseDraft(
-              client.getCaller(),
-              draft, onto,
-              resolutions,
-              AuthorRights.DEFAULT));
+          client.rebaseDraft(client.getCaller(), draft, onto, resolutions, AuthorRights.DEFAULT));
     } catch (ConflictException e) {
       return Failure.of(
           "conflict",
@@ -126,14 +129,16 @@ record WriteTools(PitonClient client, String defaultAuthor) {
                 ? ""
                 : "-" + Digest.compute(FileEdits.encodeText(squashMessage)));
     String branch = client.readChangeset(draft).findBranch();
- LandRequest request = new LandRequest.OfDraft(key, draft, List.of(), List.of(), squashMessage).withBranch(branch);
+    LandRequest request =
+        new LandRequest.OfDraft(key, draft, List.of(), List.of(), squashMessage).withBranch(branch);
     return switch (LandReplays.sendLand(client, client.getCaller(), request, false)) {
       case LandResult.Landed landed ->
           new Landing(landed.changeset(), landed.findSequence(), landed.isReplayed());
       case LandResult.Conflict conflict ->
           Failure.of(
               "conflict",
-              RefName.describeTarget(branch) + " has changed these paths since the draft's base; call rebase, and land its result",
+              RefName.describeTarget(branch)
+                  + " has changed these paths since the draft's base; call rebase, and land its result",
               Map.of("paths", conflict.paths().stream().limit(MAX_LISTED_COUNT).toList()));
       case LandResult.Unknown unknown ->
           Failure.of(

@@ -3,6 +3,7 @@ package dev.piton.query;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Deadline;
+import dev.piton.api.PrefetchedTrees;
 import dev.piton.api.Repository;
 import dev.piton.api.Revision;
 import dev.piton.api.query.FileSelection;
@@ -59,6 +60,12 @@ public final class TreeSearches implements Searches {
             page.limit(),
             entries);
     String next = end == null ? null : findCursors.encodeCursor(snapshot.changeset(), end);
+    if (cursor == null && entries.isEmpty() && !files.paths().isEmpty()) {
+      // A mistyped path must not read as "no match".
+      PrefetchedTrees trees =
+          PrefetchedTrees.fetchPaths(repository, snapshot.changeset(), files.paths());
+      files.paths().forEach(path -> trees.requireValue(snapshot.changeset(), path));
+    }
     return new ListPage(snapshot.changeset(), snapshot.sequence(), entries, next);
   }
 

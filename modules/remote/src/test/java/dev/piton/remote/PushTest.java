@@ -41,6 +41,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PushTest extends RemoteFixture {
@@ -433,6 +434,25 @@ class PushTest extends RemoteFixture {
     assertRefused(REVIEW, "was abandoned");
     commitFile("g", "1", "Upper\n");
     assertRefused(REVIEW, "was abandoned");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,1", "false,2", "true,1"})
+  void commitThatLandedWithoutADraftGetsNone(boolean hasReviewedCommit, int commitCount)
+      throws Exception {
+    cloneRepository("", "repo.git");
+    if (hasReviewedCommit) {
+      commitFile("f0", "reviewed", "Reviewed\n");
+      push(REVIEW);
+    }
+    for (int index = 0; index < commitCount; index++) {
+      commitFile("f" + index, "1", "Landed\n");
+    }
+    push(LAND);
+    repository.landFiles(FileEdit.deleteFile("f0"));
+    runGit("-C a reset -q --hard HEAD~" + (commitCount - 1));
+    commitFile("notes", "1", "Notes\n");
+    assertRefused(REVIEW, "has already landed");
   }
 
   private void landCounter(int value) {

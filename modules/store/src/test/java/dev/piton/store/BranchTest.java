@@ -10,12 +10,14 @@ import static dev.piton.store.Lands.createRequest;
 import static dev.piton.store.Lands.landDraft;
 import static dev.piton.store.Lands.landOnTip;
 import static dev.piton.store.Lands.uploadBlob;
+import static dev.piton.testing.Conditions.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piton.api.Caller;
+import dev.piton.api.Deadline;
 import dev.piton.api.DraftState;
 import dev.piton.api.FileEdit;
 import dev.piton.api.ImportedCommit;
@@ -25,6 +27,7 @@ import dev.piton.api.LandResult;
 import dev.piton.api.Ref;
 import dev.piton.api.RefName;
 import dev.piton.api.RefService;
+import dev.piton.api.RequestContext;
 import dev.piton.api.Revision;
 import dev.piton.api.Scope;
 import dev.piton.model.BlobRef;
@@ -47,8 +50,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -138,6 +144,53 @@ class BranchTest extends ClusterTestBase {
                 .orElseThrow()
                 .changeset())
         .isEqualTo(readTip());
+  }
+
+  @Test
+  void keyLandsOnceIfLeadershipLeavesAndReturns() {
+    // Three batches fill the pipeline, so the next land waits after its check of the key.
+    IntStream.range(0, 3)
+        .forEach(index -> {
+          var _ = startHeldLand(createRequest(fork, writeText("f" + index, "1")));
+        });
+    LandRequest request = createRequest(fork, writeText("b", "1"));
+    FutureTask<LandResult> onMain = new FutureTask<>(() -> store.land(ADMIN, request));
+    Thread thread = Thread.ofPlatform().start(onMain);
+    waitUntil(() ->
+        Stream.of(thread.getStackTrace())
+            .anyMatch(frame -> frame.getMethodName().equals("awaitOutcome")));
+    cluster.startTerm(1);
+    assertThat(cluster.getStore(1).land(ADMIN, request.withBranch(BRANCH)))
+        .isInstanceOf(LandResult.Landed.class);
+    cluster.startTerm(0);
+    cluster.changeLeader(0, 0);
+    assertThatThrownBy(onMain::get).hasMessageContaining("was used for another change");
+  }
+
+  @Test
+  void deposedLeaderDoesNotRejectAKeyThatItsSuccessorLanded() throws Exception {
+    ChangesetId draft = store.createDraft(ADMIN, createChange(fork, writeText("b", "1")));
+    // A large land is evaluated only once.
+    List<RepositoryPath> paths =
+        IntStream.range(0, 30_000).mapToObj(index -> RepositoryPath.of("p" + index)).toList();
+    LandRequest request = new LandRequest.OfDraft("key", draft, paths, List.of(draft));
+    AtomicReference<LandResult> result = new AtomicReference<>();
+    RequestContext context =
+        new RequestContext() {
+          @Override
+          public Deadline getDeadline() {
+            if (result.get() == null
+                && Stream.of(Thread.currentThread().getStackTrace())
+                    .anyMatch(frame -> frame.getMethodName().equals("prepareStack"))) {
+              cluster.changeLeader(1, 0);
+              result.set(Lands.startLand(cluster.getStore(1), request).join());
+            }
+            return Deadline.after(TIMEOUT);
+          }
+        };
+    LandResult first =
+        ScopedValue.where(RequestContext.CURRENT, context).call(() -> store.land(ADMIN, request));
+    assertThat(first).isEqualTo(((LandResult.Landed) result.get()).toReplay());
   }
 
   @Test

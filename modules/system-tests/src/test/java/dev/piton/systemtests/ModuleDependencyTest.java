@@ -51,7 +51,7 @@ class ModuleDependencyTest {
     "mount, model api",
     "workspace, model api query merge",
     "git, model api query",
-    "remote, model api query git",
+    "remote, model api query merge git",
     "server, io bucket model api remote query merge search client consensus store cache security config",
     "cluster, io model api client security config",
     "cli, io bucket model api query merge client consensus store cache security config server workspace mount git cluster",

@@ -9,7 +9,6 @@ import dev.piton.cli.framework.Subcommand;
 import dev.piton.model.ChangesetId;
 import dev.piton.workspace.commit.CherryPicks;
 import dev.piton.workspace.state.Base;
-import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -54,7 +53,8 @@ public final class CherryPickCommand implements Subcommand {
     }
     try {
       ChangesetId draft =
-          CherryPicks.ensureOpenDraft(invocation.getRepository(), invocation.getClient(), invocation.getCaller(), id, onto);
+          CherryPicks.ensureOpenDraft(
+              invocation.getRepository(), invocation.getClient(), invocation.getCaller(), id, onto);
       Workspaces.printChangeset(invocation, json, new Base(draft, null));
     } catch (ConflictException e) {
       throw Workspaces.describeConflict("the changeset", e);

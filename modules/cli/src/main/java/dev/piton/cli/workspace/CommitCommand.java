@@ -11,6 +11,7 @@ import dev.piton.workspace.commit.Amendments;
 import dev.piton.workspace.commit.CommitRequest;
 import dev.piton.workspace.commit.Drafts;
 import dev.piton.workspace.state.Base;
+import dev.piton.workspace.state.PendingRebase;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -48,7 +49,7 @@ public final class CommitCommand implements Subcommand {
 
   private void commitChanges(Invocation invocation, Workspace workspace, Caller caller) {
     PendingRebase pending = workspace.findPendingRebase();
-if (idempotency.findKey() != null && pending != null && !pending.isCherryPick()) {
+    if (idempotency.findKey() != null && pending != null && !pending.isCherryPick()) {
       throw new CommandException(
           ExitCode.USAGE,
           "--idempotency-key cannot finish a rebase; run piton commit --resolved without it");
@@ -57,7 +58,9 @@ if (idempotency.findKey() != null && pending != null && !pending.isCherryPick())
     Workspaces.runAfterRebase(
         invocation,
         workspace,
-        request, !options.hasAuthor(), hasRebased -> {
+        request,
+        !options.hasAuthor(),
+        hasRebased -> {
           Base result =
               isAmendment
                   ? new Base(Amendments.amendDraft(workspace, request, !options.hasAuthor()), null)

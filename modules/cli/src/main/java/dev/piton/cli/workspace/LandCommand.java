@@ -112,7 +112,9 @@ public final class LandCommand implements Subcommand {
                 Workspaces.runAfterRebase(
                     invocation,
                     workspace,
-                    request, !options.hasAuthor(), _ -> landChanges(invocation, workspace, request));
+                    request,
+                    !options.hasAuthor(),
+                    _ -> landChanges(invocation, workspace, request));
                 Workspaces.reportNewFiles(invocation, workspace);
               });
           Workspaces.warnOfExposedFiles(invocation, workspace.getMarks().getNewlyExposedPaths());

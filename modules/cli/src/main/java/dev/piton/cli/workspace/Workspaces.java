@@ -16,6 +16,7 @@ import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.security.UnverifiedTokens;
 import dev.piton.workspace.Workspace;
+import dev.piton.workspace.commit.CherryPicks;
 import dev.piton.workspace.commit.CommitRequest;
 import dev.piton.workspace.commit.Rebases;
 import dev.piton.workspace.scan.WorkspaceStatus;
@@ -97,15 +98,22 @@ public final class Workspaces {
    * the rebase stays listed, so a warning names it.
    */
   static void runAfterRebase(
-      Invocation invocation, Workspace workspace, CommitRequest request, boolean keepsAuthor, Consumer<Boolean> action) {
+      Invocation invocation,
+      Workspace workspace,
+      CommitRequest request,
+      boolean keepsAuthor,
+      Consumer<Boolean> action) {
     boolean isPick = CherryPicks.finishPick(workspace, request, keepsAuthor);
- boolean hasRebased = isPick || createRebases(invocation, workspace).finishRebase(request);
+    boolean hasRebased = isPick || createRebases(invocation, workspace).finishRebase(request);
     Base base = workspace.getState().base();
     try {
       action.accept(hasRebased);
     } catch (RuntimeException e) {
       if (hasRebased && base.isDraft()) {
-        invocation.printWarning((isPick ? "the cherry-pick" : "the rebase") + " was completed as draft " + base.changeset());
+        invocation.printWarning(
+            (isPick ? "the cherry-pick" : "the rebase")
+                + " was completed as draft "
+                + base.changeset());
       }
       throw e;
     }

@@ -12,7 +12,9 @@ import dev.piton.api.KeyLookups;
 import dev.piton.api.Lineage;
 import dev.piton.api.Repository;
 import dev.piton.api.RequestContext;
+import dev.piton.api.Revision;
 import dev.piton.api.StoredDraftKeys;
+import dev.piton.merge.LandedHistory;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Digest;
@@ -62,6 +64,7 @@ final class PushedDrafts {
    * and then listed by one entry.
    */
   List<ChangesetId> listDrafts() {
+    checkNotLanded();
     ConvertedCommit lowest = commits.getFirst();
     if (commits.size() == 1 && lowest.changeId() == null && !hasEarlierDraft()) {
       return List.of(
@@ -91,6 +94,9 @@ final class PushedDrafts {
     while (listedCount > 0 && !hasEarlierDraft(commits.get(listedCount - 1))) {
       listedCount--;
     }
+    if (listedCount > 0) {
+      checkNotLanded();
+    }
     ChangesetId top =
         listedCount == 0 ? base : listDrafts(commits.subList(0, listedCount)).getLast();
     for (ConvertedCommit commit : commits.subList(listedCount, commits.size())) {
@@ -101,6 +107,39 @@ final class PushedDrafts {
       }
     }
     return top;
+  }
+
+  /**
+   * A commit that landed without a draft has no key, and a draft of it would be a new change, which
+   * a queue lands again after a revert. A land is whole, so the lowest such commit tells.
+   */
+  private void checkNotLanded() {
+    ChangesetId parent = base;
+    for (ConvertedCommit commit : commits) {
+      ChangesetId earlier =
+          earlierDrafts.getOrDefault(getCommitKey(commit), earlierDrafts.get(getFirstKey(commit)));
+      if (earlier != null) {
+        parent = earlier;
+        continue;
+      }
+      ChangesetId landedParent =
+          repository.readChangeset(parent).isDraft()
+              ? readRecord(repository, parent).getStatus(parent).findLandedAs()
+              : parent;
+      ChangesetId landed =
+          landedParent == null
+              ? null
+              : LandedHistory.findLand(
+                  repository,
+                  commit.toChange(landedParent),
+                  Revision.ofTip(branch).resolveId(repository));
+      if (landed != null) {
+        throw PitonException.invalidRequest(
+            "commit %s has already landed as changeset=%s; run git pull --rebase"
+                .formatted(commit.id(), landed));
+      }
+      return;
+    }
   }
 
   private boolean hasEarlierDraft(ConvertedCommit commit) {

@@ -130,7 +130,7 @@ final class LeaderLander implements AutoCloseable {
   /**
    * Applies every earlier update and land of the changes of {@code requireOpen}, and excludes later
    * ones until {@code attempt} ends. The same holds for amendments, moves and other lands of the
-   * land's own changes. 
+   * land's own changes.
    */
   private void lockChanges(LandRequest.OfDraft land, Attempt attempt) {
     Map<ChangesetId, ChangesetId> landedDrafts =

@@ -162,6 +162,66 @@ class RefsTest {
   }
 
   @Test
+  void resolvedCherryPickKeepsItsDescriptionAndItsIgnoredFiles() {
+    runScript(
+        """
+        piton checkout main; cd main; mkdir p; echo '*.jar' >p/.gitignore; echo 1 >p/v; piton land -m Start; piton branch p
+        echo 2 >p/v; piton land -m Diverge; echo 3 >p/v; echo jar >p/a.jar; piton add --force p/a.jar
+        fix=$(piton land -m 'The fix' --author 'F <f@example.com>')
+        fails 3 piton cherry-pick $fix --onto branch:p --merge
+        fails 3 piton cherry-pick $fix --onto branch:p --merge | grep 'cherry-pick is in progress'
+        piton update --merge --rev branch:p; same 1 $(cat p/v)
+        fails 3 piton cherry-pick $fix --onto branch:p --merge
+        echo 3 >p/v; echo extra >p/extra; piton land --resolved
+        same jar $(piton cat p/a.jar --rev branch:p); same 1 $(piton cat p/v --rev branch:p~1)
+        piton show --rev branch:p >../shown; grep -F 'F <f@example.com>' ../shown; grep 'The fix' ../shown; grep p/extra ../shown
+        """);
+  }
+
+  @Test
+  void repeatedCherryPickLeavesOneOpenDraft() {
+    runScript(
+        """
+        piton branch again; piton checkout main; cd main; echo 1 >again; fix=$(piton land -m Fix)
+        first=$(piton cherry-pick $fix --onto branch:again); same $first $(piton cherry-pick $fix --onto branch:again)
+        piton update --rev branch:again; echo 1 >again-other; piton land -m Other
+        second=$(piton cherry-pick $fix --onto branch:again); piton show --rev $first --json | grep '"state":"superseded"'
+        piton abandon $second; piton land --branch again --draft $(piton cherry-pick $fix --onto branch:again)
+        """);
+  }
+
+  @Test
+  void workspaceKeepsItsTarget() {
+    runScript(
+        """
+        piton branch t; piton checkout main; piton checkout t --rev branch:t
+        cd main; echo 1 >t1; draft=$(piton commit -m Keyed --idempotency-key t)
+        cd ../t; echo 1 >t1; piton commit -m Keyed --idempotency-key t; piton status | grep 'on branch t'
+        piton land --branch t --draft $(piton rebase --draft $draft --onto branch:t)
+        cd ../main; piton status | fails 1 grep 'has landed'; fails 1 piton update; same 1 $(cat t1)
+        piton rebase; landed=$(piton land)
+        echo 1 >t2; piton commit -m Lower; echo 1 >t3; fails 1 piton land --branch t -m Refused
+        piton drafts | fails 1 grep Refused
+        cd ..; piton checkout r; cd r; piton revert $landed; echo 1 >t4; amended=$(piton commit --amend)
+        cd ..; fails 1 piton revert $landed | grep "draft=$amended, which was amended"
+        """);
+  }
+
+  @Test
+  void conflictNamesAnOntoThatKeepsItsBranch() {
+    runScript(
+        """
+        piton checkout main; cd main; echo 1 >h; piton land -m Start; fork=$(piton branch h)
+        echo 2 >h; piton land -m Diverge; echo 3 >h; fix=$(piton land -m Fix)
+        pick() { curl -s -H "Authorization: Bearer $PITON_TOKEN" -d '{"changeset": "'$fix'", "onto": "branch:h"}' "$@" %s/v1/cherry-pick; }
+        pick | grep -F '"onto":"branch:h:'$fork'"'
+        # The SDK of release 0.7.0 parses only an id.
+        pick -H User-Agent: -H 'Piton-Timeout: 30000' -H 'Piton-Draft-Key: key' | grep -F '"onto":"'$fork'"'
+        """
+            .formatted(CLUSTER.getApi().url()));
+  }
+
+  @Test
   void gitCreatesRefsAndLandsOnABranch() {
     runScript(
         """

@@ -135,6 +135,65 @@ class McpTest {
   }
 
   @Test
+  void proposalAtANewBranchLandsThere() {
+    cluster.getApi().landFiles("Add a file", Map.of("backport/a", "1\n"));
+    cluster.createCommand("branch", "release").runSuccessfully();
+    String base =
+        callTool("read", "{\"path\": \"backport/a\", \"rev\": \"branch:release\"}")
+            .get("changeset")
+            .asString();
+    String draft =
+        callTool(
+                "propose",
+                """
+                {"base": "%s", "message": "Fix", "files": [{"path": "backport/a", "content": "2"}]}\
+                """
+                    .formatted(base))
+            .get("changeset")
+            .asString();
+    cluster.getApi().landFiles("Move main", Map.of("backport/b", "1\n"));
+    callTool(
+        "land",
+        "{\"draft\": "
+            + callTool("rebase", "{\"draft\": \"" + draft + "\"}").get("changeset")
+            + "}");
+    assertThat(
+            cluster
+                .createCommand("cat", "backport/a", "--rev", "branch:release")
+                .runSuccessfully()
+                .getStdout())
+        .isEqualTo("2");
+    assertThat(cluster.createCommand("cat", "backport/a").runSuccessfully().getStdout())
+        .isEqualTo("1\n");
+  }
+
+  @Test
+  void globsHaveAlternativesAndCanExclude() {
+    cluster
+        .getApi()
+        .landFiles(
+            "Add files", Map.of("web/a.ts", "needle", "web/b.tsx", "needle", "web/c.js", "needle"));
+    assertThat(
+            callTool("find", "{\"globs\": [\"{web,x}/*.{ts,{tsx,y}}\"]}")
+                .get("entries")
+                .findValuesAsString("path"))
+        .containsExactly("web/a.ts", "web/b.tsx");
+    assertThat(
+            callTool(
+                    "search",
+                    "{\"pattern\": \"needle\", \"paths\": [\"web\"], \"exclude\": [\"**/*.{ts,tsx}\"]}")
+                .get("matches")
+                .findValuesAsString("path"))
+        .containsExactly("web/c.js");
+    // The node reports this, for every client.
+    assertThat(
+            callTool("find", "{\"path\": \"wbe\", \"globs\": [\"**/*.ts\"]}")
+                .at("/error/code")
+                .asString())
+        .isEqualTo("not_found");
+  }
+
+  @Test
   void boundsResultsAndContinuesThem() {
     String text =
         IntStream.range(0, 900)

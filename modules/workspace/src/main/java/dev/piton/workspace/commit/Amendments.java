@@ -15,6 +15,7 @@ import dev.piton.api.RefName;
 import dev.piton.api.Repository;
 import dev.piton.api.Revision;
 import dev.piton.api.Squash;
+import dev.piton.merge.LandedHistory;
 import dev.piton.merge.PathValues;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
@@ -64,7 +65,8 @@ public final class Amendments {
   }
 
   /** Returns the edits of the workspace's top draft and the selected local ones, as one change. */
-  static Change buildChange(Workspace workspace, CommitRequest request, boolean keepsAuthor, Lineage lineage) {
+  static Change buildChange(
+      Workspace workspace, CommitRequest request, boolean keepsAuthor, Lineage lineage) {
     WorkspaceStatus status = workspace.getStatusOf(request.paths());
     workspace.checkPathsExist(request.paths(), status.scan());
     ChangeBuilder.checkNames(status.scan());
@@ -83,13 +85,13 @@ public final class Amendments {
     List<RepositoryPath> requiredPaths = new ArrayList<>(request.requireUnchanged());
     requiredPaths.addAll(Text.parsePaths(Blobs.readText(repository, old.requireUnchanged())));
     return new Change(
-            requireNonNull(draft.parent()),
-            keepsAuthor ? old.author() : request.author(),
-            Objects.requireNonNullElseGet(
-                request.message(), () -> Blobs.readText(repository, old.message())),
-            listChangedEdits(squash, parent),
-            requiredPaths,
-            squash.hasCollision() || Lineage.hasCollision(draft) ? lineage.withCollision() : lineage);
+        requireNonNull(draft.parent()),
+        keepsAuthor ? old.author() : request.author(),
+        Objects.requireNonNullElseGet(
+            request.message(), () -> Blobs.readText(repository, old.message())),
+        listChangedEdits(squash, parent),
+        requiredPaths,
+        squash.hasCollision() || Lineage.hasCollision(draft) ? lineage.withCollision() : lineage);
   }
 
   /** Moves the workspace to the draft of {@link #buildChange}, which has the selected files. */
@@ -121,7 +123,7 @@ public final class Amendments {
     List<FileEdit> edits =
         squash.listEdits().stream()
             .filter(edit ->
-                !EarlierLands.normalizeEdit(edit)
+                !LandedHistory.normalizeEdit(edit)
                     .equals(FileEdit.of(edit.path(), parent.getFile(edit.path()), null)))
             .toList();
     if (edits.isEmpty()) {

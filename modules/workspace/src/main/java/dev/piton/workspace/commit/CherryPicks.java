@@ -1,19 +1,32 @@
 package dev.piton.workspace.commit;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.piton.api.AbandonedDraftException;
 import dev.piton.api.Caller;
+import dev.piton.api.Change;
+import dev.piton.api.ChangeRecord;
+import dev.piton.api.Lineage;
 import dev.piton.api.Repository;
 import dev.piton.api.Revision;
+import dev.piton.api.StoredDraftKeys;
+import dev.piton.api.query.Rewrites;
 import dev.piton.merge.CherryPick;
 import dev.piton.merge.RebasePreview;
+import dev.piton.model.BranchLink;
+import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.PathSelection;
 import dev.piton.model.RepositoryPath;
+import dev.piton.query.read.DraftStack;
 import dev.piton.workspace.Workspace;
 import dev.piton.workspace.state.Base;
+import dev.piton.workspace.state.PendingRebase;
 import dev.piton.workspace.state.WorkspaceException;
 import dev.piton.workspace.update.UpdateRequest;
 import dev.piton.workspace.update.UpdateResult;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -29,7 +42,10 @@ public final class CherryPicks {
     // The stored key also covers the subject and the branch.
     Caller keyed =
         caller.withDraftKey(
-            StoredDraftKeys.BASE_INDEPENDENT_PREFIX + "cherry-pick" + id + (onto.isMoving() ? "" : ontoId));
+            StoredDraftKeys.BASE_INDEPENDENT_PREFIX
+                + "cherry-pick"
+                + id
+                + (onto.isMoving() ? "" : ontoId));
     while (true) {
       ChangesetId first;
       try {
@@ -38,25 +54,34 @@ public final class CherryPicks {
         keyed = keyed.deriveDraftKey(e.getDraft());
         continue;
       }
-      ChangeRecord record = requireNonNull(ChangeRecord.readRecords(repository, List.of(first)).get(first));
+      ChangeRecord record =
+          requireNonNull(ChangeRecord.readRecords(repository, List.of(first)).get(first));
       ChangesetId open = record.findOpenDraft();
       Changeset draft = repository.readChangeset(first);
-      if (open == null && record.listLandings().stream().anyMatch(each -> !BranchLink.isAncestor(each.changeset(), DraftStack.readStack(repository, ontoId).base().id(), repository::readChangeset))
+      if (open == null
+          && record.listLandings().stream()
+              .anyMatch(each ->
+                  !BranchLink.isAncestor(
+                      each.changeset(),
+                      DraftStack.readStack(repository, ontoId).base().id(),
+                      repository::readChangeset))
           && ontoId.equals(draft.parent())) {
         return first; // A queue may land it at once.
       }
       if (open != null
           && record.getMember(open).version() == 0
           && Objects.equals(draft.findBranch(), repository.readChangeset(open).findBranch())) {
-        return ontoId.equals(draft.parent()) && open.equals(first) ? first : rewrites.rebaseDraft(caller, open, pinned);
+        return ontoId.equals(draft.parent()) && open.equals(first)
+            ? first
+            : rewrites.rebaseDraft(caller, open, pinned);
       }
       keyed = keyed.deriveDraftKey(first);
     }
   }
 
   /**
-   * Moves {@code workspace}, which must have no work of its own, to a preview of the pick onto {@code
-   * onto}. Local changes could hold neither its ignored files nor its submodules.
+   * Moves {@code workspace}, which must have no work of its own, to a preview of the pick onto
+   * {@code onto}. Local changes could hold neither its ignored files nor its submodules.
    */
   public static UpdateResult applyToFiles(
       Workspace workspace, Caller caller, ChangesetId id, Revision onto) {
@@ -84,10 +109,11 @@ public final class CherryPicks {
           .files()
           .iterateFiles(repository::readObject)
           .forEachRemaining(file -> paths.add(file.path()));
-      workspace.writePendingRebase(PendingRebase.ofCherryPick(id, ontoId, preview.result(), conflictPaths));
+      workspace.writePendingRebase(
+          PendingRebase.ofCherryPick(id, ontoId, preview.result(), conflictPaths));
     }
     PathSelection selection = PathSelection.of(workspace.getState().paths());
-    
+
     UpdateResult update =
         workspace.update(
             new UpdateRequest(
@@ -108,14 +134,17 @@ public final class CherryPicks {
    *
    * @param keepsAuthor whether the pick's author takes precedence over that of {@code request}
    */
-  public static boolean finishPick(Workspace workspace, CommitRequest request, boolean keepsAuthor) {
+  public static boolean finishPick(
+      Workspace workspace, CommitRequest request, boolean keepsAuthor) {
     PendingRebase pick = workspace.findPendingRebase();
     if (pick == null || !pick.isCherryPick()) {
       return false;
     }
     Rebases.checkSelected(request, Set.copyOf(pick.conflictPaths()));
-    Change change = Amendments.buildChange(workspace, request, keepsAuthor, Lineage.ORIGINAL)
-        .withBranch(request.branch() != null ? request.branch() : workspace.getState().base().branch());
+    Change change =
+        Amendments.buildChange(workspace, request, keepsAuthor, Lineage.ORIGINAL)
+            .withBranch(
+                request.branch() != null ? request.branch() : workspace.getState().base().branch());
     String command = request.computeCommandDigest();
     ChangesetId draft = Drafts.listDraft(workspace, request.caller(), command, change);
     Amendments.moveToDraft(workspace, request, draft);

@@ -12,6 +12,7 @@ import dev.piton.api.Lineage;
 import dev.piton.api.Repository;
 import dev.piton.api.Revision;
 import dev.piton.api.StoredDraftKeys;
+import dev.piton.merge.LandedHistory;
 import dev.piton.merge.PathValues;
 import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
@@ -84,8 +85,7 @@ public final class Drafts {
     return draft;
   }
 
-  static ChangesetId listDraft(
-      Workspace workspace, Caller caller, String command, Change change) {
+  static ChangesetId listDraft(Workspace workspace, Caller caller, String command, Change change) {
     if (KeyedDrafts.hasKey(caller)) {
       Repository repository = workspace.getRepository();
       return KeyedDrafts.createDraft(
@@ -184,7 +184,7 @@ public final class Drafts {
       Changeset draft = abandoned == null ? null : repository.readChangeset(abandoned);
       if (draft == null
           || change.base().equals(draft.parent())
-          || EarlierLands.isSameChange(repository, draft, change)) {
+          || LandedHistory.isSameChange(repository, draft, change)) {
         throw e;
       }
       return null;
@@ -226,7 +226,7 @@ public final class Drafts {
         && (change.lineage() == null
             || change.lineage().branch() == null
             || change.lineage().branch().equals(draft.findBranch()))
-        && EarlierLands.isSameChange(repository, draft, change);
+        && LandedHistory.isSameChange(repository, draft, change);
   }
 
   /**

@@ -2,27 +2,20 @@ package dev.piton.workspace.commit;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.piton.api.Blobs;
 import dev.piton.api.Change;
 import dev.piton.api.DraftStatus;
-import dev.piton.api.FileEdit;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.api.Repository;
 import dev.piton.api.Revision;
 import dev.piton.merge.LandedHistory;
-import dev.piton.model.BlobId;
 import dev.piton.model.BranchLink;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
-import dev.piton.model.Digest;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Finds a land whose key cannot be repeated, because it belongs to another subject. */
@@ -100,54 +93,16 @@ public final class EarlierLands {
         .orElse(null);
   }
 
-  /**
-   * By the conflict rule, only the first changeset after the base that touches a file can be it.
-   */
   private static LandResult.@Nullable Landed findChange(
       Repository repository, Change change, @Nullable String branch) {
-    ChangesetId first =
-        LandedHistory.findFirstTouch(
-            repository,
-            Set.of(change.files().getFirst().path()),
-            repository.readChangeset(change.base()).getPosition(),
-            Revision.ofTip(branch).resolveId(repository));
-    return first != null && isSameChange(repository, repository.readChangeset(first), change)
-        ? readReplay(repository, first)
-        : null;
+    ChangesetId id =
+        LandedHistory.findLand(repository, change, Revision.ofTip(branch).resolveId(repository));
+    return id == null ? null : readReplay(repository, id);
   }
 
   private static LandResult.Landed readReplay(Repository repository, ChangesetId id) {
     Long sequence = repository.readChangeset(id).sequence();
     return new LandResult.Landed(
         id, requireNonNullElse(sequence, LandResult.Landed.ON_BRANCH), true);
-  }
-
-  static boolean isSameChange(Repository repository, Changeset changeset, Change change) {
-    if (!changeset.description().author().equals(change.author())
-        || changeset.files().getFileCount() != change.files().size()
-        || !Blobs.readMessage(repository, changeset.description().message())
-            .equals(change.message())) {
-      return false;
-    }
-    Set<FileEdit> edits =
-        change.files().stream()
-            .map(EarlierLands::normalizeEdit)
-            .collect(Collectors.toCollection(HashSet::new));
-    changeset
-        .files()
-        .iterateFiles(repository::readObject)
-        .forEachRemaining(file -> edits.remove(FileEdit.of(file.path(), file.value(), null)));
-    return edits.isEmpty();
-  }
-
-  static FileEdit normalizeEdit(FileEdit edit) {
-    if (!(edit instanceof FileEdit.Write write)) {
-      return edit;
-    }
-    FileEdit.Content content =
-        write.content() instanceof FileEdit.Inline inline
-            ? new FileEdit.Uploaded(new BlobId(Digest.compute(inline.bytes())))
-            : write.content();
-    return new FileEdit.Write(write.path(), content, write.mode(), null);
   }
 }

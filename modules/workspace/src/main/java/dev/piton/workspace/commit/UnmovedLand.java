@@ -105,7 +105,7 @@ record UnmovedLand(
     edits
         .values()
         .removeIf(edit ->
-            EarlierLands.normalizeEdit(edit)
+            LandedHistory.normalizeEdit(edit)
                 .equals(FileEdit.of(edit.path(), target.getFile(edit.path()), null)));
     try (LocalFiles files = workspace.openLocalFiles()) {
       checkNoPaths(

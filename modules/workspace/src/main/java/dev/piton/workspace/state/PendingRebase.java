@@ -44,8 +44,12 @@ public record PendingRebase(
 
   /** A cherry-pick of {@code source} has no conflicting draft, so its preview stands for one. */
   public static PendingRebase ofCherryPick(
-      ChangesetId source, ChangesetId onto, ChangesetId preview, List<RepositoryPath> conflictPaths) {
-    return new PendingRebase(source, onto, preview, conflictPaths, List.of(), new Progress(preview, List.of(), false));
+      ChangesetId source,
+      ChangesetId onto,
+      ChangesetId preview,
+      List<RepositoryPath> conflictPaths) {
+    return new PendingRebase(
+        source, onto, preview, conflictPaths, List.of(), new Progress(preview, List.of(), false));
   }
 
   public boolean isCherryPick() {
