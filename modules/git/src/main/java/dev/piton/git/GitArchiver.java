@@ -72,6 +72,9 @@ final class GitArchiver implements AutoCloseable {
   private final Cache<GitId, Boolean> presentIds =
       Caffeine.newBuilder().maximumSize(MAX_REMEMBERED_ID_COUNT).build();
 
+  /** Whether main's first commit lacks a parent, so that every clone of it is shallow anyway. */
+  private boolean isHistoryShallow;
+
   /** Objects that changesets through {@code tipSequence} map to are not archived. */
   GitArchiver(GitSource git, Repository repository, Caller caller, long tipSequence) {
     this.git = git;
@@ -92,6 +95,7 @@ final class GitArchiver implements AutoCloseable {
     long sequence = findArchivedSequence(lastSequence);
     boolean isFirstRun = sequence == 0;
     try {
+      isHistoryShallow = lastSequence > 0 && lacksParent(readTargets(0, 1, 1).getFirst().id());
       while (sequence < lastSequence) {
         listener.accept(lastSequence - sequence);
         List<Target> page = readTargets(sequence, lastSequence, PAGE_SIZE);
@@ -126,6 +130,19 @@ final class GitArchiver implements AutoCloseable {
       presentIds.invalidateAll();
       throw e;
     }
+  }
+
+  private boolean lacksParent(GitId id) throws IOException {
+    if (!git.hasOriginal(toObjectId(id))) {
+      return false;
+    }
+    byte[] content = git.openOriginal(toObjectId(id)).getCachedBytes(GitArchive.MAX_COMMIT_BYTES);
+    for (GitId parent : GitCommitHeader.parse(content).parents()) {
+      if (!git.hasOriginal(toObjectId(parent))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns once the stores have derived main through the tip. */
@@ -185,8 +202,12 @@ final class GitArchiver implements AutoCloseable {
           visitedCommits.add(parent);
         } else if (git.hasOriginal(toObjectId(parent))) {
           stack.addFirst(parent);
-        } else {
+        } else if (isHistoryShallow) {
           absentParents.add(parent);
+        } else {
+          // The archive is permanent, and a complete clone ignores every ref above a shallow
+          // commit.
+          throw new MissingObjectException(toObjectId(parent), GitType.COMMIT.getCode());
         }
       }
       if (stack.getFirst().equals(id)) {

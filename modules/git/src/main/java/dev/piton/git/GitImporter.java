@@ -60,6 +60,7 @@ public final class GitImporter {
   private final LongAdder contentBytes = new LongAdder();
   private final OmissionCounter omissions;
   private final MirrorCommits mirrorCommits;
+  private final ImportedDrafts importedDrafts;
   private long importedCount;
   private long commitCount;
   private ChangesetId tip = Changeset.GENESIS_ID;
@@ -75,6 +76,7 @@ public final class GitImporter {
     this.caller = caller;
     this.listener = listener;
     this.omissions = new OmissionCounter(git);
+    this.importedDrafts = new ImportedDrafts(repository, caller);
     this.mirrorCommits = new MirrorCommits(git, repository);
   }
 
@@ -167,8 +169,7 @@ public final class GitImporter {
               ? null
               : ObjectId.fromString(resumePoint.lastCommit().hex());
       List<ObjectId> newCommits = git.listCommits(lastCommit, branch.tip());
-      int restoredCount =
-          mirrorCommits.countRestoredCommits(newCommits, resumePoint, importedCount > 0);
+      int restoredCount = mirrorCommits.countRestoredCommits(newCommits, resumePoint);
       ObjectId base = restoredCount == 0 ? lastCommit : newCommits.get(restoredCount - 1);
       List<ObjectId> commits = newCommits.subList(restoredCount, newCommits.size());
       long previousCount = importedCount;
@@ -259,6 +260,10 @@ public final class GitImporter {
         batch.set(0, converter.convertCommit(first.source().id(), appliedPaths));
       }
       converter.uploader().flush();
+      for (Conversion conversion : batch) {
+        omissions.addCount(
+            Omission.LANDS_OF_DRAFTS, importedDrafts.closeDrafts(conversion, sequence));
+      }
       if (!landBatch(batch) || first.hasSubstitutedFiles()) {
         checks.awaitCheck();
         return false;

@@ -3,6 +3,7 @@ package dev.piton.git;
 import dev.piton.api.Blobs;
 import dev.piton.api.HistoryQuery;
 import dev.piton.api.Repository;
+import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Description;
 import dev.piton.model.PitonException;
@@ -36,13 +37,10 @@ record MirrorCommits(GitSource git, Repository repository) {
   /**
    * After a restore, a mirror has commits whose changesets are still on main, and then commits
    * whose changesets were lost. Returns the number of commits before the latter; a full export's
-   * commits have no trailer, and count too. If none was lost, throws before anything lands. Returns
-   * 0 for any other branch.
-   *
-   * @param hasImported whether this run has imported commits, which only carried lands may follow
+   * commits have no trailer, and count too. If none was lost and the branch has other new commits,
+   * throws before anything lands. Returns 0 for any other branch.
    */
-  int countRestoredCommits(List<ObjectId> commits, ResumePoint resumePoint, boolean hasImported)
-      throws IOException {
+  int countRestoredCommits(List<ObjectId> commits, ResumePoint resumePoint) throws IOException {
     List<Integer> trailerIndexes = new ArrayList<>();
     for (int index = 0; index < commits.size(); index++) {
       if (git.readTrailer(commits.get(index)) != null) {
@@ -57,7 +55,10 @@ record MirrorCommits(GitSource git, Repository repository) {
     if (count == 0) {
       return countFullExportCommits(commits, resumePoint);
     }
-    if (count == trailerIndexes.size() && !(hasImported && commits.size() == 1)) {
+    if (count == trailerIndexes.size()
+        && count
+                + countFullExportCommits(commits.subList(0, trailerIndexes.getFirst()), resumePoint)
+            < commits.size()) {
       ObjectId first = commits.get(trailerIndexes.getFirst());
       throw createMirroredError("commit " + first.name(), git.readTrailer(first));
     }
@@ -105,10 +106,6 @@ record MirrorCommits(GitSource git, Repository repository) {
                       "\nauthor %s\ncommitter %s\n\n%s"
                           .formatted(author, author, GitMapping.formatMessage(message)));
             });
-    if (count > 0 && count == commits.size()) {
-      throw createMirroredError(
-          "commit " + commits.getFirst().name(), readHeader(firstSequence).id());
-    }
     return count;
   }
 
@@ -139,9 +136,11 @@ record MirrorCommits(GitSource git, Repository repository) {
         .getFirst();
   }
 
+  /** A commit that was cherry-picked from a draft or a branch names a changeset too. */
   private boolean hasChangeset(@Nullable ChangesetId source) throws IOException {
-    return source != null
-        && Changesets.findIfPresent(() -> repository.readChangeset(source)) != null;
+    Changeset changeset =
+        source == null ? null : Changesets.findIfPresent(() -> repository.readChangeset(source));
+    return changeset != null && changeset.isOnMain();
   }
 
   private static PitonException createMirroredError(

@@ -15,6 +15,7 @@ public enum Omission {
   EMPTY_DIRECTORIES("empty directories"),
   MALFORMED_ENTRIES("legacy modes and repeated entries of trees (a regular entry is imported)"),
   COMMIT_HEADERS("commits with an unknown header, or with a malformed author or committer"),
+  LANDS_OF_DRAFTS("lands of drafts that were still open (each draft is closed instead)"),
   ORIGINAL_COMMITS("commits that Git clients cannot fetch until a complete clone is imported");
 
   private final String description;

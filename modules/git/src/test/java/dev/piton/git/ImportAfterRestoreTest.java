@@ -9,7 +9,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piton.api.Change;
+import dev.piton.api.DraftEntry;
+import dev.piton.api.DraftQuery;
+import dev.piton.api.DraftState;
 import dev.piton.api.LandRequest;
+import dev.piton.model.ChangesetId;
 import dev.piton.model.FileChange;
 import dev.piton.model.FileMode;
 import dev.piton.model.Limits;
@@ -86,6 +90,29 @@ class ImportAfterRestoreTest extends GitFixture {
   }
 
   @Test
+  void closesTheDraftOfALandThatReturns() throws Exception {
+    git.addCommits(formatFile("a", "1"));
+    importMain();
+    InMemoryRepository restored = new InMemoryRepository();
+    importMain(restored);
+    ChangesetId base = repository.readMain().changeset();
+    Change change = Change.of(base, "Name", "Add a file", List.of(writeText("faulty", "1")));
+    restored.createDraft(InMemoryRepository.ADMIN, change);
+    ChangesetId other =
+        restored.createDraft(
+            InMemoryRepository.ADMIN,
+            Change.of(base, "Name", "Add a file", List.of(writeText("other", "1"))));
+    repository.land(InMemoryRepository.ADMIN, new LandRequest.OfChange("key", change));
+    repository.landFiles(deleteFile("faulty"));
+    exportToMirror();
+
+    assertThat(importMain(restored).omissions()).containsEntry(Omission.LANDS_OF_DRAFTS, 1L);
+    assertThat(restored.getDrafts().listDrafts(DraftQuery.of(DraftState.OPEN)).drafts())
+        .extracting(DraftEntry::changeset)
+        .containsExactly(other);
+  }
+
+  @Test
   void rejectsALongMessageWithoutATrailer() throws Exception {
     String message =
         new String("\ufffd".repeat(Limits.MAX_MESSAGE_BYTES / 2).getBytes(UTF_8), ISO_8859_1);
@@ -119,7 +146,7 @@ class ImportAfterRestoreTest extends GitFixture {
     GitExporter.exportMain(repository, stream, (_, _) -> {});
     git.loadStream(stream.toString(ISO_8859_1));
 
-    assertThatThrownBy(this::importMain).hasMessageContaining("mirrors main");
+    assertThat(importMain().importedCount()).isZero();
     assertThat(readMainFiles()).isEqualTo(Map.of("a", "2"));
 
     addLostCommit();

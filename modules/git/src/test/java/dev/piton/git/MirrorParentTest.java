@@ -238,7 +238,7 @@ class MirrorParentTest extends GitFixture {
     git.loadStream(stream.toString(StandardCharsets.ISO_8859_1));
     repository.landFiles(deleteFile("b"));
     git.loadStream(exportAfter(repository, "1", git.runGit("rev-parse", "main")));
-    assertThatThrownBy(this::importMain).hasMessageContaining("mirrors main");
+    assertThat(importMain().importedCount()).isZero();
     assertThat(readMainFiles()).isEqualTo(Map.of("a", "1"));
 
     addLostCommit();

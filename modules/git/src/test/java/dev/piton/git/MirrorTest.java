@@ -36,7 +36,10 @@ class MirrorTest extends GitFixture {
     assertThat(git.readLog("%T")).isEqualTo(exportMain().readLog("%T"));
     assertThat(readTrailers("Piton-Changeset", "main"))
         .isEqualTo(repository.readMain().changeset().toString());
+    assertThat(importMain().importedCount()).isZero();
+    git.addCommits(formatFile("beside", "6"));
     assertThatThrownBy(this::importMain).hasMessageContaining("now mirrors main");
+    assertThat(repository.readMain().sequence()).isEqualTo(5);
   }
 
   @Test

@@ -135,7 +135,7 @@ public final class GitRemote {
   }
 
   private RepositoryBases openRepositoryBases() {
-    return new RepositoryBases(repository, repository.getGitIndex());
+    return new RepositoryBases(repository, repository.getGitIndex(), null);
   }
 
   private Namespace openNamespace(RemoteUrl url, GitObjects objects) {

@@ -126,8 +126,10 @@ record ReceivePack(GitObjects objects, RemoteUrl url, PushedStack.BaseFinder bas
       }
       return List.of(PushedRefs.createRef(repository, caller, name, id, pack));
     }
-    PushedStack stack = PushedStack.findStack(id, pack, bases);
     String branch = name == null ? null : name.name();
+    PushedStack stack =
+        PushedStack.findStack(
+            id, pack, bases instanceof RepositoryBases real ? real.withBranch(branch) : bases);
     if (url instanceof RemoteUrl.View view) {
       ReplayedSnapshots.checkView(stack);
       // Every view is listed as main.

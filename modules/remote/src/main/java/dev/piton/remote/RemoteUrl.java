@@ -28,7 +28,9 @@ public sealed interface RemoteUrl {
       return new Whole(null);
     }
     if (name.startsWith(PREFIX + "paths/")) {
-      return new Whole(PathSelection.of(parsePaths(name.substring((PREFIX + "paths/").length()))));
+      // Git's insteadOf replaces a prefix. With this suffix, the URL of a longer name is invalid.
+      String paths = name.substring((PREFIX + "paths/").length()).replaceFirst("@main\\z", "");
+      return new Whole(PathSelection.of(parsePaths(paths)));
     }
     if (name.startsWith(PREFIX + "view/")) {
       String[] parts = name.substring((PREFIX + "view/").length()).split("@", 2);

@@ -6,6 +6,7 @@ import dev.piton.api.GitIndex;
 import dev.piton.api.GitObject;
 import dev.piton.api.Repository;
 import dev.piton.api.RequestContext;
+import dev.piton.api.Revision;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
@@ -14,6 +15,8 @@ import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.git.ChangesetTrailer;
 import dev.piton.model.git.GitId;
+import dev.piton.query.read.LogEntries.Header;
+import dev.piton.query.read.OffMainHistory;
 import dev.piton.remote.pack.CommitNode;
 import dev.piton.remote.push.PushBase;
 import dev.piton.remote.push.PushedStack;
@@ -24,8 +27,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
-/** The real commits as bases of a push. */
-record RepositoryBases(Repository repository, GitIndex index) implements PushedStack.BaseFinder {
+/**
+ * The real commits as bases of a push.
+ *
+ * @param branch the target of the push; null for main
+ */
+record RepositoryBases(Repository repository, GitIndex index, @Nullable String branch)
+    implements PushedStack.BaseFinder {
   private static final int NEWEST_COMMIT_COUNT = 32;
 
   /**
@@ -63,7 +71,37 @@ record RepositoryBases(Repository repository, GitIndex index) implements PushedS
     if (base == null || base.changeset() == null) {
       base = findFirstKnown(ids, commits, GitIndex.Absence.NO_COMMIT);
     }
-    return base == null ? null : toBase(preferMain(base));
+    if (base == null) {
+      return null;
+    }
+    GitObject.Commit onBranch = findOnBranch(base);
+    return toBase(onBranch != null ? onBranch : preferMain(base));
+  }
+
+  RepositoryBases withBranch(@Nullable String newBranch) {
+    return new RepositoryBases(repository, index, newBranch);
+  }
+
+  /**
+   * An imported commit may have a changeset on main and another on the branch, or one that this
+   * node's cached record lacks.
+   */
+  private GitObject.@Nullable Commit findOnBranch(GitObject.Commit commit) {
+    if (branch == null
+        || (commit.changeset() != null
+            && repository.readChangeset(commit.changeset()).description().gitCommit() == null)) {
+      return null;
+    }
+    GitCommitId id = new GitCommitId(commit.id().toString());
+    ChangesetId tip = Revision.ofTip(branch).resolveId(repository);
+    for (Header header : OffMainHistory.readHistory(repository, tip).changesets()) {
+      if (id.equals(header.changeset().description().gitCommit())
+          && index.readCommit(header.id()) instanceof GitObject.Commit found
+          && found.id().equals(commit.id())) {
+        return found;
+      }
+    }
+    return null;
   }
 
   private GitObject.@Nullable Commit findFirstKnown(
@@ -83,7 +121,7 @@ record RepositoryBases(Repository repository, GitIndex index) implements PushedS
   }
 
   /** Main may have imported a commit since this node cached it as that of a branch or a tag. */
-  private GitObject.Commit preferMain(GitObject.Commit commit) {
+  GitObject.Commit preferMain(GitObject.Commit commit) {
     if (!commit.isImportedOffMain(repository)) {
       return commit;
     }

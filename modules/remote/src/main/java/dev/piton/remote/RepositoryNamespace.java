@@ -227,7 +227,13 @@ final class RepositoryNamespace implements Namespace {
 
   @Override
   public List<CommitNode> findCommits(List<GitId> ids) {
-    return parseCommits(index.findAllObjects(ids, GitIndex.Absence.NO_COMMIT));
+    // A shallow commit that is taken for one off main would be no boundary of main.
+    RepositoryBases bases = new RepositoryBases(repository, index, null);
+    return parseCommits(
+        index.findAllObjects(ids, GitIndex.Absence.NO_COMMIT).stream()
+            .map(object ->
+                object instanceof GitObject.Commit commit ? bases.preferMain(commit) : object)
+            .toList());
   }
 
   private static List<CommitNode> parseCommits(List<GitObject> objects) {

@@ -5,7 +5,10 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.piton.api.Ref;
+import dev.piton.api.RefService;
 import dev.piton.git.Omission;
+import dev.piton.model.ChangesetId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
@@ -203,6 +206,73 @@ class ImportedHistoryTest extends RemoteFixture {
 
     assertComplete("a");
     assertThat(runGit("-C a rev-parse --is-shallow-repository")).isEqualTo("true");
+  }
+
+  @Test
+  void shallowSourceDoesNotCutACompleteHistory() throws Exception {
+    runGit("init -q -b main work");
+    commitFile("first");
+    importBranch("work");
+    runGit("clone -q " + getUrl() + " a");
+    runGit("-C work checkout -q -b side");
+    for (int index = 0; index < 6; index++) {
+      commitFile("side" + index);
+    }
+    runGit("-C work checkout -q main");
+    runGit("-C work merge -q --no-ff -m Merge side");
+    runGit("clone -q --bare --depth=3 file://" + directory.resolve("work") + " shallow");
+
+    assertThat(importBranch("shallow").omissions()).containsKey(Omission.ORIGINAL_COMMITS);
+    importBranch("work");
+
+    runGit("-C a pull -q");
+    assertThat(runGit("-C a rev-list HEAD")).isEqualTo(runGit("-C work rev-list main"));
+  }
+
+  @Test
+  void importsACommitThatWasPickedFromADraft() throws Exception {
+    runGit("init -q -b main work");
+    commitFile("first");
+    importBranch("work");
+    ChangesetId draft = createDraft(repository.readMain().changeset(), writeText("proposed", "1"));
+    runGit("-C work fetch -q " + getUrl() + " refs/drafts/" + draft);
+    runGit("-C work cherry-pick FETCH_HEAD");
+    commitFile("later");
+
+    importBranch("work");
+
+    assertThat(readGitId(3)).isEqualTo(runGit("-C work rev-parse main"));
+  }
+
+  @Test
+  void importOfAMirrorCarriesItsTags() throws Exception {
+    runGit("init -q -b main work");
+    commitFile("first");
+    importBranch("work");
+    ChangesetId landed = repository.landFiles(writeText("landed", "1")).changeset();
+    runGit("-C work tag imported");
+    runGit("-C work pull -q " + getUrl());
+    runGit("-C work tag mirrored");
+
+    assertThat(importBranch("work").importedCount()).isZero();
+
+    assertThat(RefService.listRefs(repository, ""))
+        .extracting(Ref::changeset)
+        .containsExactly(repository.resolveSequence(1), landed);
+  }
+
+  @Test
+  void hintWithItsSuffixRejectsALongerName() throws Exception {
+    repository.landFiles(writeText("libs/core/a", "1"));
+    runGit("ls-remote " + getUrl("paths/libs/core@main.git"));
+    assertThatThrownBy(() -> runGit("ls-remote " + getUrl("paths/libs/core@main-tools")))
+        .isInstanceOf(IOException.class);
+  }
+
+  private void commitFile(String name) throws Exception {
+    Files.writeString(directory.resolve("work/" + name), name);
+    runGit("-C work add -A");
+    runGit("-C work commit -q -m " + name);
   }
 
   /** Returns the commits of main, which merges three long-lived branches, and they each other. */

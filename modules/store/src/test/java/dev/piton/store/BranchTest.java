@@ -179,13 +179,17 @@ class BranchTest extends ClusterTestBase {
         new RequestContext() {
           @Override
           public Deadline getDeadline() {
+            return Deadline.after(TIMEOUT);
+          }
+
+          @Override
+          public void holdMemory(long sizeBytes) {
             if (result.get() == null
                 && Stream.of(Thread.currentThread().getStackTrace())
                     .anyMatch(frame -> frame.getMethodName().equals("prepareStack"))) {
               cluster.changeLeader(1, 0);
               result.set(Lands.startLand(cluster.getStore(1), request).join());
             }
-            return Deadline.after(TIMEOUT);
           }
         };
     LandResult first =

@@ -27,7 +27,9 @@ import dev.piton.model.RepositoryPath;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -40,6 +42,9 @@ import tools.jackson.core.JsonGenerator;
 
 @Command(name = "log", description = "List the changesets that touched some paths, newest first.")
 public final class LogCommand implements Subcommand {
+  /** In characters of paths, which percent-encoding can make nine times as long. */
+  private static final int PATCH_BATCH_LENGTH = 4000;
+
   /** Few, since each changeset takes a diff, and a page is printed only when it is complete. */
   private static final int CONTENT_PAGE_SIZE = 20;
 
@@ -169,6 +174,30 @@ public final class LogCommand implements Subcommand {
             .toList();
   }
 
+  /** The entry's own files may exceed one URL. Each batch keeps a rename's two paths together. */
+  private PatchFormat.Source createPatch(
+      Invocation invocation, LogEntry entry, List<RepositoryPath> paths) {
+    List<RepositoryPath> selected = selectPaths(entry, paths);
+    if (selected.equals(paths)) {
+      return new ChangesetPatch(invocation, entry.changeset(), paths);
+    }
+    return (contextLineCount, output) -> {
+      Set<RepositoryPath> batch = new LinkedHashSet<>();
+      int length = 0;
+      for (int index = 0; index < selected.size(); index += 2) {
+        for (RepositoryPath path : selected.subList(index, index + 2)) {
+          length += batch.add(path) ? path.toString().length() + "&path=".length() : 0;
+        }
+        if (length >= PATCH_BATCH_LENGTH || index + 2 == selected.size()) {
+          new ChangesetPatch(invocation, entry.changeset(), List.copyOf(batch))
+              .writePatch(contextLineCount, output);
+          batch.clear();
+          length = 0;
+        }
+      }
+    };
+  }
+
   /** Also reads the rest of a list of files that was too long for its page, one page at a time. */
   private void visitFiles(
       Invocation invocation,
@@ -220,8 +249,7 @@ public final class LogCommand implements Subcommand {
     }
     if (format.needsContent()) {
       try {
-        format.printChanges(
-            output, new ChangesetPatch(invocation, entry.changeset(), selectPaths(entry, paths)));
+        format.printChanges(output, createPatch(invocation, entry, paths));
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

@@ -95,6 +95,38 @@ class RefsTest {
   }
 
   @Test
+  void commitWithSeveralImportsStaysUsableInACache() {
+    try (TestCluster cluster = TestCluster.start("--stores", 1, "--regions", 1, "--hosts", 1)) {
+      GitShell shell = new GitShell(cluster, directory);
+      shell.runScript(
+          FUNCTIONS
+              + """
+              url=%s; edit() { echo "$1" >"$1"; git add -A; git commit -qm "$1"; }
+              git init -q -b main source; cd source; edit one; git branch stable
+              git switch -qc side; edit side; git switch -q main; git merge -q --no-ff -m Merge side
+              git switch -qc ahead; edit ahead; git tag v1; git switch -q main
+              piton import . --release-branch stable; git clone -q $url ../first
+              git merge -q --ff-only v1; edit later; git branch -f stable main
+              piton import . --release-branch stable --release-branch side; cd ..
+              git clone -q --depth 2 $url shallow; git -C shallow fetch -q --unshallow; same 5 $(git -C shallow rev-list --count HEAD)
+              for name in stable side; do git clone -q --branch $name $url $name; (cd $name; edit fix; git push -q); done
+              """
+                  .formatted(shell.getUrl("host")));
+    }
+  }
+
+  @Test
+  void logOfAChangesetWithManyMatchingFilesHasThemAll() {
+    runScript(
+        """
+        piton checkout main; cd main; piton branch many; piton update --rev branch:many; mkdir many
+        for n in $(seq 1200); do echo needle >many/a-file-with-a-rather-long-name-$n; done; piton land -m Many; cd ..
+        PITON_URL=%s piton log branch:many -S needle --stat many | grep '1200 files changed'
+        """
+            .formatted(CLUSTER.getApi().url()));
+  }
+
+  @Test
   void workspaceOfABranchLandsThere() {
     runScript(
         """
