@@ -1,5 +1,7 @@
 package dev.piton.remote;
 
+import dev.piton.git.ImportProgress;
+
 import static dev.piton.api.FileEdit.writeText;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -245,20 +247,23 @@ class ImportedHistoryTest extends RemoteFixture {
   }
 
   @Test
-  void importOfAMirrorCarriesItsTags() throws Exception {
+  void importOfAMirrorCarriesTheTagsOfImportedCommits() throws Exception {
     runGit("init -q -b main work");
     commitFile("first");
     importBranch("work");
-    ChangesetId landed = repository.landFiles(writeText("landed", "1")).changeset();
+    repository.landFiles(writeText("landed", "1"));
     runGit("-C work tag imported");
     runGit("-C work pull -q " + getUrl());
     runGit("-C work tag mirrored");
 
-    assertThat(importBranch("work").importedCount()).isZero();
+    ImportProgress result = importBranch("work");
+
+    assertThat(result.importedCount()).isZero();
+    assertThat(result.omissions()).containsEntry(Omission.TAGS, 1L);
 
     assertThat(RefService.listRefs(repository, ""))
         .extracting(Ref::changeset)
-        .containsExactly(repository.resolveSequence(1), landed);
+        .containsExactly(repository.resolveSequence(1));
   }
 
   @Test
