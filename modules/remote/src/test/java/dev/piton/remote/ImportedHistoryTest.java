@@ -1,7 +1,5 @@
 package dev.piton.remote;
 
-import dev.piton.git.ImportProgress;
-
 import static dev.piton.api.FileEdit.writeText;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piton.api.Ref;
 import dev.piton.api.RefService;
+import dev.piton.git.ImportProgress;
 import dev.piton.git.Omission;
 import dev.piton.model.ChangesetId;
 import java.io.IOException;
