@@ -10,6 +10,7 @@ import dev.piton.model.TreeSource;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Reads immutable objects by id. */
@@ -71,6 +72,11 @@ public interface ObjectSource extends TreeSource {
   /** Returns the policy that this node enforces, without a request. A client has the empty one. */
   default Policy getPolicy() {
     return Policy.EMPTY;
+  }
+
+  /** Returns why this node cannot enforce the policy, and so must serve no content. */
+  default Optional<String> findRefusal() {
+    return Optional.empty();
   }
 
   default StoredObject readObject(ObjectId id) {

@@ -6,12 +6,16 @@ import dev.piton.model.Codec;
 import dev.piton.model.Decoder;
 import dev.piton.model.Encoder;
 import dev.piton.model.ErrorCode;
+import dev.piton.model.Limits;
 import dev.piton.model.PitonException;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,39 +24,86 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rules in the order of their names
  * @param log for the leader only; a node of release 0.7.0 drops it
+ * @param unconfirmedRules those of a restored backup, which give no token until they are added
+ *     again
  */
 public record Policy(
     long version,
     Revocations revocations,
     List<TrustRule> rules,
     Redactions redactions,
-    PolicyLog log) {
+    PolicyLog log,
+    List<TrustRule> unconfirmedRules) {
   public static final Policy EMPTY = new Policy(0, Revocations.NONE, List.of(), Redactions.NONE);
   public static final Codec<Policy> CODEC =
       new Codec<>(Policy::writeTo, Policy::readFrom).toMessageCodec();
 
-  /** Each change is one log entry, and one response to every node. */
-  public static final int MAX_ENCODED_BYTES = 1 << 20;
+  /**
+   * The limit of each part, so that none can block another. Each change is one log entry, and one
+   * response to every node.
+   */
+  public static final int MAX_PART_BYTES = 1 << 20;
 
   public static final int MAX_RULE_COUNT = 2000;
 
   public Policy {
     rules = rules.stream().sorted(Comparator.comparing(TrustRule::name)).toList();
+    unconfirmedRules =
+        unconfirmedRules.stream().sorted(Comparator.comparing(TrustRule::name)).toList();
   }
 
   public Policy(
       long version, Revocations revocations, List<TrustRule> rules, Redactions redactions) {
-    this(version, revocations, rules, redactions, PolicyLog.EMPTY);
+    this(version, revocations, rules, redactions, PolicyLog.EMPTY, List.of());
   }
 
-  /** Records the change that produced this version, after those of {@code previous}. */
-  public Policy withLogEntry(Policy previous, long changeId, long targetHash) {
+  /** Records the change that produced this version. */
+  public Policy withLogEntry(long changeId, long targetHash) {
     return new Policy(
         version,
         revocations,
         rules,
         redactions,
-        previous.log.addEntry(new PolicyLog.Entry(version, changeId, targetHash)));
+        log.addEntry(new PolicyLog.Entry(version, changeId, targetHash)),
+        unconfirmedRules);
+  }
+
+  /** Returns the policy of a restored backup, any of whose rules may have been removed since. */
+  public Policy withoutConfirmedRules() {
+    return new Policy(
+        version + 1,
+        revocations,
+        List.of(),
+        redactions,
+        log,
+        Stream.concat(rules.stream(), unconfirmedRules.stream()).toList());
+  }
+
+  /** Returns this version with another {@link Redactions#getCleanSequence}. */
+  public Policy withCleanSequence(long sequence) {
+    return new Policy(
+        version, revocations, rules, redactions.withCleanSequence(sequence), log, unconfirmedRules);
+  }
+
+  /** Throws TOO_LARGE if a part has grown since {@code old}, and exceeds its limit. */
+  public void checkSizes(Policy old) {
+    Map<String, Integer> oldSizes = old.measureParts();
+    measureParts()
+        .forEach((part, sizeBytes) -> {
+          if (sizeBytes > requireNonNull(oldSizes.get(part))) {
+            Limits.checkLimit(part + " size_bytes", sizeBytes, MAX_PART_BYTES);
+          }
+        });
+  }
+
+  private Map<String, Integer> measureParts() {
+    return Map.of(
+        "revoked token ids (use --subject)",
+            Encoder.encodeAll(new Revocations(revocations.tokenIds(), Map.of())::writeTo).length,
+        "revoked subjects",
+            Encoder.encodeAll(new Revocations(Set.of(), revocations.subjects())::writeTo).length,
+        "trust rules", Encoder.encodeAll(encoder -> TrustRules.writeRules(rules, encoder)).length,
+        "redactions", Encoder.encodeAll(redactions::writeTo).length);
   }
 
   /** Returns null unless the token of {@code caller} is revoked. */
@@ -108,11 +159,11 @@ public record Policy(
 
   /** Like every other change, it returns the next version. */
   public Policy withRevocations(Revocations newRevocations) {
-    return new Policy(version + 1, newRevocations, rules, redactions);
+    return new Policy(version + 1, newRevocations, rules, redactions, log, unconfirmedRules);
   }
 
   public Policy withRedactions(Redactions newRedactions) {
-    return new Policy(version + 1, revocations, rules, newRedactions);
+    return new Policy(version + 1, revocations, rules, newRedactions, log, unconfirmedRules);
   }
 
   /**
@@ -129,12 +180,20 @@ public record Policy(
         rules.stream()
             .filter(rule ->
                 !isLater
+                    || other.unconfirmedRules.contains(rule)
                     || !other.hasDroppedRule(
                         new TokenInfo.RuleVersion(rule.name(), rule.version())))
             .toList();
-    return equals(new Policy(version, newRevocations, newRules, newRedactions, log))
+    return equals(
+            new Policy(version, newRevocations, newRules, newRedactions, log, unconfirmedRules))
         ? this
-        : new Policy(Math.max(version, other.version) + 1, newRevocations, newRules, newRedactions);
+        : new Policy(
+            Math.max(version, other.version) + 1,
+            newRevocations,
+            newRules,
+            newRedactions,
+            log,
+            unconfirmedRules);
   }
 
   /** Replaces a rule of the same name, whose tokens stay valid only if it just gains keys. */
@@ -145,9 +204,11 @@ public record Policy(
             && old.condition().equals(rule.condition())
             && old.grant().equals(rule.grant())
             && rule.hasKeysOf(old);
-    List<TrustRule> newRules = new ArrayList<>(withoutRule(rule.name()).rules());
+    Policy without = withoutRule(rule.name());
+    List<TrustRule> newRules = new ArrayList<>(without.rules);
     newRules.add(rule.withVersion(isSameRule ? requireNonNull(old).version() : version + 1));
-    return new Policy(version + 1, revocations, newRules, redactions);
+    return new Policy(
+        version + 1, revocations, newRules, redactions, log, without.unconfirmedRules);
   }
 
   public Policy withoutRule(String name) {
@@ -155,14 +216,18 @@ public record Policy(
         version + 1,
         revocations,
         rules.stream().filter(rule -> !rule.name().equals(name)).toList(),
-        redactions);
+        redactions,
+        log,
+        unconfirmedRules.stream().filter(rule -> !rule.name().equals(name)).toList());
   }
 
   private void writeTo(Encoder encoder) {
     revocations.writeTo(encoder.writeVarint(version));
-    redactions.writeTo(encoder.writeList(rules, TrustRule.CODEC.writer()));
-    if (!log.entries().isEmpty()) {
+    TrustRules.writeRules(rules, encoder);
+    redactions.writeTo(encoder);
+    if (!log.entries().isEmpty() || !unconfirmedRules.isEmpty()) {
       log.writeTo(encoder);
+      TrustRules.writeRules(unconfirmedRules, encoder);
     }
   }
 
@@ -170,8 +235,9 @@ public record Policy(
     return new Policy(
         decoder.readVarint(),
         Revocations.readFrom(decoder),
-        decoder.readList(TrustRule.CODEC.reader()),
+        TrustRules.readRules(decoder),
         Redactions.readFrom(decoder),
-        decoder.hasRemaining() ? PolicyLog.readFrom(decoder) : PolicyLog.EMPTY);
+        decoder.hasRemaining() ? PolicyLog.readFrom(decoder) : PolicyLog.EMPTY,
+        decoder.hasRemaining() ? TrustRules.readRules(decoder) : List.of());
   }
 }

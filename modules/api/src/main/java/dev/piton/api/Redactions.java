@@ -14,6 +14,7 @@ import dev.piton.model.StoredObject;
 import dev.piton.model.Text;
 import dev.piton.model.TreeValue;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -82,6 +83,13 @@ public final class Redactions {
     Map<BlobId, List<ObjectId>> merged = new HashMap<>(other.objectsByBlob);
     merged.putAll(objectsByBlob);
     return new Redactions(merged, cleanSequence);
+  }
+
+  /** Returns the redactions of the blobs that {@code other} lacks. */
+  public Redactions subtract(Redactions other) {
+    Map<BlobId, List<ObjectId>> remaining = new HashMap<>(objectsByBlob);
+    remaining.keySet().removeAll(other.getBlobIds());
+    return new Redactions(remaining, cleanSequence);
   }
 
   public boolean isEmpty() {
@@ -200,7 +208,9 @@ public final class Redactions {
   void writeTo(Encoder encoder) {
     encoder
         .writeList(
-            objectsByBlob.entrySet(),
+            objectsByBlob.entrySet().stream()
+                .sorted(Comparator.comparing(entry -> entry.getKey().toString()))
+                .toList(),
             (entry, output) ->
                 output
                     .writeDigest(entry.getKey().digest())

@@ -7,6 +7,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 
 /**
@@ -57,11 +59,12 @@ public record Revocations(Set<String> tokenIds, Map<String, Long> subjects) {
     return timeMillis != null && issueTimeMillis <= timeMillis;
   }
 
+  /** Sorted, since the stores of a restore each encode the policy, and must agree. */
   void writeTo(Encoder encoder) {
     encoder
-        .writeList(tokenIds, (id, output) -> output.writeString(id))
+        .writeList(new TreeSet<>(tokenIds), (id, output) -> output.writeString(id))
         .writeList(
-            subjects.entrySet(),
+            new TreeMap<>(subjects).entrySet(),
             (entry, output) -> output.writeString(entry.getKey()).writeVarint(entry.getValue()));
   }
 

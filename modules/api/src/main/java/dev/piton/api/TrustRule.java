@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -95,6 +96,11 @@ public record TrustRule(
                 "claim",
                 key + "=" + value,
                 "has a blank key or value"));
+    checkCondition(
+        keySet == null || keySet.startsWith("{"),
+        "rule",
+        name,
+        "has a key set that is no JSON object");
     Caller.checkSubject(grant.subject());
     checkCondition(
         !grant.isHost() || !grant.toScope().canWrite(),
@@ -129,6 +135,10 @@ public record TrustRule(
         .allMatch(keySet::contains);
   }
 
+  TrustRule withKeySet(String newKeySet) {
+    return new TrustRule(name, version, condition, grant, newKeySet);
+  }
+
   TrustRule withVersion(long newVersion) {
     return new TrustRule(name, newVersion, condition, grant, keySet);
   }
@@ -140,7 +150,7 @@ public record TrustRule(
         .writeString(condition.issuer())
         .writeString(condition.audience())
         .writeList(
-            condition.claims().entrySet(),
+            new TreeMap<>(condition.claims()).entrySet(),
             (claim, output) -> output.writeString(claim.getKey()).writeString(claim.getValue()))
         .writeString(grant.subject())
         .writeList(grant.landPaths(), (path, output) -> output.writePath(path))

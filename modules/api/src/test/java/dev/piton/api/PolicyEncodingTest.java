@@ -1,5 +1,6 @@
 package dev.piton.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.model.BlobId;
@@ -7,6 +8,9 @@ import dev.piton.model.RepositoryPath;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class PolicyEncodingTest {
@@ -48,5 +52,34 @@ class PolicyEncodingTest {
 
     assertThat(HexFormat.of().formatHex(Policy.CODEC.encode(policy))).isEqualTo(ENCODED);
     assertThat(Policy.CODEC.decode(HexFormat.of().parseHex(ENCODED))).isEqualTo(policy);
+  }
+
+  @Test
+  void encodingIsSorted() {
+    List<String> names = IntStream.range(10, 60).mapToObj(index -> "name-" + index).toList();
+    Policy policy = Policy.EMPTY.withRevocations(new Revocations(Set.copyOf(names), Map.of()));
+
+    assertThat(new String(Policy.CODEC.encode(policy), UTF_8)).containsSubsequence(names);
+  }
+
+  @Test
+  void everyRuleFitsWithALargeKeySetAndLeavesSpaceForRevocations() {
+    String keySet = "{" + "k".repeat(4000) + "}";
+    List<TrustRule> rules =
+        IntStream.range(0, Policy.MAX_RULE_COUNT)
+            .mapToObj(index ->
+                new TrustRule(
+                    "rule-" + index,
+                    1,
+                    new TrustRule.Condition("i", "a", Map.of("k", "v")),
+                    new TrustRule.Grant("s", List.of(), List.of(), false),
+                    keySet))
+            .toList();
+    Set<String> ids =
+        IntStream.range(0, 31_000).mapToObj("%032d"::formatted).collect(Collectors.toSet());
+    Policy policy = new Policy(1, new Revocations(ids, Map.of("s", 1L)), rules, Redactions.NONE);
+
+    policy.checkSizes(Policy.EMPTY);
+    assertThat(Policy.CODEC.decode(Policy.CODEC.encode(policy))).isEqualTo(policy);
   }
 }

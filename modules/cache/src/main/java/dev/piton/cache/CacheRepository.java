@@ -48,6 +48,7 @@ import dev.piton.model.TreeId;
 import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -280,6 +281,11 @@ public abstract sealed class CacheRepository implements Repository, AutoCloseabl
   @Override
   public Policy getPolicy() {
     return policies.getPolicy();
+  }
+
+  @Override
+  public Optional<String> findRefusal() {
+    return policies.findRefusal();
   }
 
   /** The owner of this cache keeps the result current. */

@@ -4,7 +4,6 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.piton.api.Deadline;
 import dev.piton.api.JobScheduler;
-import dev.piton.api.Redactions;
 import dev.piton.api.RequestContext;
 import dev.piton.model.BlobId;
 import dev.piton.model.ErrorCode;
@@ -16,6 +15,7 @@ import java.nio.ByteOrder;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -101,11 +101,11 @@ final class FuseSession {
     sendNotifications(reply -> reply.sendInvalidation(device, view.getName()));
   }
 
-  /** Drops the cached pages of the redacted files. It waits for the reads of those in progress. */
-  void dropPages(Redactions redactions) {
+  /** Drops the cached pages of the selected files. It waits for the reads of those in progress. */
+  void dropPages(Predicate<BlobId> isSelected) {
     sendNotifications(reply ->
         nodes.visitNodes((id, node) -> {
-          if (!node.isDirectory() && redactions.isRedacted(new BlobId(node.content()))) {
+          if (!node.isDirectory() && isSelected.test(new BlobId(node.content()))) {
             reply.sendPageInvalidation(device, id);
           }
         }));

@@ -241,13 +241,19 @@ public final class MountService {
   private void enforceRedactions(FuseSession ownSession) {
     // Compared by version, since a blob can be read between an unredaction and the next redaction.
     Policy enforced = Policy.EMPTY;
+    boolean wasRefusing = false;
     while (ownSession.isOpen()) {
+      boolean isRefusing = getSource().files().refusesContent();
+      if (isRefusing && !wasRefusing) {
+        executor.execute(() -> ownSession.dropPages(_ -> true));
+      }
+      wasRefusing = isRefusing;
       Policy policy = getSource().files().getPolicy();
       if (policy.version() != enforced.version()
           || !policy.redactions().equals(enforced.redactions())) {
         enforced = policy;
         if (!policy.redactions().isEmpty()) {
-          executor.execute(() -> ownSession.dropPages(policy.redactions()));
+          executor.execute(() -> ownSession.dropPages(policy.redactions()::isRedacted));
         }
       }
       Deadline.after(POLICY_INTERVAL).sleepUntilExpired();

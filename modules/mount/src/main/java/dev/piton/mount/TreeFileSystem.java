@@ -11,11 +11,13 @@ import dev.piton.model.FileMode;
 import dev.piton.model.Manifest;
 import dev.piton.model.ObjectId;
 import dev.piton.model.PathHash;
+import dev.piton.model.PitonException;
 import dev.piton.model.SymlinkTargets;
 import dev.piton.model.Tree;
 import dev.piton.model.TreeId;
 import dev.piton.model.TreeValue;
 import java.nio.ByteBuffer;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
@@ -171,6 +173,10 @@ final class TreeFileSystem {
 
   /** Appends {@code maxBytes} from {@code offset}, or all that the blob has from there. */
   void readContent(BlobRef blob, long offset, int maxBytes, ByteBuffer output) {
+    Optional<String> refusal = objects.findRefusal();
+    if (refusal.isPresent()) {
+      throw PitonException.unavailable(refusal.get());
+    }
     // A decoded chunk bypasses the check of the source.
     getRedactions().checkObject(blob.id());
     long end = Math.min(blob.sizeBytes(), offset + maxBytes);
@@ -186,6 +192,11 @@ final class TreeFileSystem {
       output.put(content, (int) (position - chunkStart), length);
       position += length;
     }
+  }
+
+  /** Returns whether the host cannot enforce the policy, so that no content may be read. */
+  boolean refusesContent() {
+    return objects.findRefusal().isPresent();
   }
 
   Policy getPolicy() {

@@ -25,6 +25,7 @@ import dev.piton.query.read.TreeScanner;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Searches by walking a revision's trees, except what an accelerator rules out. Thread-safe. */
@@ -119,13 +120,16 @@ public final class TreeSearches implements Searches {
     CursorCodec.Cursor<GrepScan.Position> cursor = grepCursors.decodeCursor(page);
     Snapshot snapshot =
         TreeQueries.resolveSnapshot(repository, revision, cursor, matcher.getScannedPaths());
-    RedactedFiles.checkSearch(
-        repository,
-        snapshot,
-        matcher.getScannedPaths(),
+    Predicate<RepositoryPath> isSelected =
         path ->
             matcher.matchesScannedFile(path)
-                && matcher.getExcludedPaths().stream().noneMatch(path::isWithin));
+                && matcher.getExcludedPaths().stream().noneMatch(path::isWithin);
+    if (!accelerator.equals(SearchAccelerator.NONE)) {
+      RedactedFiles.checkIndexedSearch(repository, snapshot, matcher.getScannedPaths(), isSelected);
+    } else if (cursor == null) {
+      // A later page reads each of its files whatever the pattern, and so fails by itself.
+      RedactedFiles.checkScan(repository, snapshot, matcher.getScannedPaths(), isSelected);
+    }
     GrepScan scan =
         new GrepScan(
             pattern, cursor == null ? GrepScan.Position.START : cursor.position(), page.limit());

@@ -56,6 +56,7 @@ final class Fetch implements Closeable {
     this.namespace = namespace;
     this.request = request;
     this.response = response;
+    response.recordWants(request.getWants());
     // A relay times out unless the response begins.
     this.keepAliveTime = Deadline.after(response.isRelayed() ? Duration.ZERO : KEEP_ALIVE_INTERVAL);
     this.wants = computeWithMemory(() -> namespace.resolveWants(request));

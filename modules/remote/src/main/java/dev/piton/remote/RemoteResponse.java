@@ -5,6 +5,7 @@ import dev.piton.model.git.GitId;
 import dev.piton.remote.wire.PacketWriter;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,7 @@ public final class RemoteResponse {
   private Consumer<GitId> commitListener = _ -> {};
   private Section section = Section.LINES;
   private boolean isRelayed;
-  private @Nullable GitId sentCommit;
+  private Consumer<List<GitId>> wantListener = _ -> {};
   private PackRelay.@Nullable Upstream upstream;
 
   /**
@@ -76,13 +77,16 @@ public final class RemoteResponse {
 
   /** Reports that the response sends the wanted commit {@code id}. */
   void recordCommit(GitId id) {
-    sentCommit = id;
     commitListener.accept(id);
   }
 
-  /** Returns the commit of {@link #recordCommit}, for the log. */
-  public @Nullable GitId findSentCommit() {
-    return sentCommit;
+  /** {@code listener} gets the objects that a fetch names, before any is sent. */
+  public void setWantListener(Consumer<List<GitId>> listener) {
+    wantListener = listener;
+  }
+
+  void recordWants(List<GitId> wants) {
+    wantListener.accept(wants);
   }
 
   PacketWriter getWriter() {

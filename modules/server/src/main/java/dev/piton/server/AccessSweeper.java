@@ -1,5 +1,6 @@
 package dev.piton.server;
 
+import dev.piton.server.audit.AuditLog;
 import dev.piton.server.http.ApiHandler;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
@@ -7,18 +8,21 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Checks the credentials of the responses in progress at an interval. It has its own thread, since
- * the node's main thread is occupied during a drain, a restore or a stall of the disk.
+ * Checks the credentials of the responses in progress at an interval, and audits each once. It has
+ * its own thread, since the node's main thread is occupied during a drain, a restore or a stall of
+ * the disk.
  */
 final class AccessSweeper implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(AccessSweeper.class);
-  private static final Duration INTERVAL = Duration.ofMillis(500);
+  private static final Duration INTERVAL = Duration.ofMillis(200);
 
   private final ApiHandler handler;
+  private final AuditLog auditLog;
   private final Thread thread;
   private volatile boolean isClosed;
 
-  AccessSweeper(ApiHandler handler) {
+  AccessSweeper(ApiHandler handler, AuditLog auditLog) {
+    this.auditLog = auditLog;
     this.handler = handler;
     thread = Thread.ofPlatform().name("access-sweeper").daemon().start(this::runSweeps);
   }
@@ -26,6 +30,7 @@ final class AccessSweeper implements AutoCloseable {
   private void runSweeps() {
     while (!isClosed) {
       try {
+        handler.reportRunningRequests(auditLog);
         handler.abortUnauthorizedRequests();
       } catch (RuntimeException e) {
         LOG.error("cannot check the requests in progress", e);

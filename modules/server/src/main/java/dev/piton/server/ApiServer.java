@@ -117,7 +117,7 @@ final class ApiServer implements AutoCloseable {
       admission.close();
       throw e;
     }
-    sweeper = new AccessSweeper(handler);
+    sweeper = new AccessSweeper(handler, auditLog);
   }
 
   /** Serves later requests from {@code newBackend}, without closing a connection. */
@@ -184,6 +184,7 @@ final class ApiServer implements AutoCloseable {
 
   @Override
   public void close() {
+    handler.reportRunningRequests(auditLog);
     http.close();
     sweeper.close();
     admission.close();

@@ -36,7 +36,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A cache of any tier over the upstream nodes. */
@@ -55,9 +54,9 @@ final class CacheBackend implements Backend {
   private final Thread gitTreeWarmer;
   private final BooleanSupplier isNodeReady;
   private final PolicyFollower policyFollower;
+  private final PolicyRecord policyRecord;
   private final TokenExchange tokenExchange;
   private final JoinedHosts joinedHosts = new JoinedHosts();
-  private volatile Supplier<Optional<String>> refusal = Optional::empty;
 
   private CacheBackend(
       NodeConfig config,
@@ -74,12 +73,19 @@ final class CacheBackend implements Backend {
     this.cache = cache;
     searches = new CacheSearches(config, cache, upstream, options);
     this.isNodeReady = isNodeReady;
-    PolicyRecord.attachRecord(config, history, cache.getPolicies());
+    policyRecord = new PolicyRecord(config, history, cache.getPolicies());
     tokenExchange =
         new TokenExchange(
             config, cache::getPolicy, this::getTimeBounds, upstream, cache.getServices());
     policyFollower =
-        new PolicyFollower(config.role(), upstream, cache.getPolicies(), cache.getServices());
+        new PolicyFollower(
+            config.role(),
+            upstream,
+            cache.getPolicies(),
+            cache.getServices(),
+            policyRecord.wasIntact(),
+            policyRecord::saveConfirmedPolicy);
+    cache.getPolicies().setRefusal(policyFollower::findRefusal);
     gitRemote = new GitRemote(cache);
     gitTreeWarmer =
         Thread.ofPlatform()
@@ -98,13 +104,18 @@ final class CacheBackend implements Backend {
 
   /** For a joined host. */
   void reportTo(HostEnrollment enrollment) {
-    refusal = enrollment::findRefusal;
+    policyFollower.setRejection(enrollment::findRefusal);
     enrollment.setStatus(this::getStatus);
   }
 
   @Override
   public Optional<String> findRefusal() {
-    return refusal.get();
+    return policyFollower.findRefusal();
+  }
+
+  /** For a cache whose upstream has no policy, as in a warm-up. */
+  void trustEmptyPolicy() {
+    policyFollower.confirmPolicy();
   }
 
   @Override
@@ -223,6 +234,9 @@ final class CacheBackend implements Backend {
   @Override
   public void runPeriodicTasks() {
     clock.saveEstimate();
+    if (policyFollower.findRefusal().isEmpty()) {
+      policyRecord.saveConfirmedPolicy();
+    }
     if (clock.isInDoubt(Instant.now())) {
       upstream.probeNodes();
     }
@@ -301,6 +315,10 @@ final class CacheBackend implements Backend {
   public void close() {
     gitTreeWarmer.interrupt();
     policyFollower.close();
+    if (policyFollower.findRefusal().isEmpty()) {
+      policyRecord.saveConfirmedPolicy();
+    }
+    policyRecord.awaitWrite();
     searches.close();
     cache.close();
     upstream.close();

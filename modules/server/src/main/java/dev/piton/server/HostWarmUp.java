@@ -168,13 +168,14 @@ final class HostWarmUp implements AutoCloseable {
                 HostRoutes.NONE);
         HttpTransport transport = new HttpTransport(tlsContext);
         Backend cache =
-            CacheBackend.open(
-                hostConfig,
-                Files.createDirectory(directory.resolve("cache")),
-                CacheHistory.createInMemory(HistoryId.NONE),
-                new ClusterClock(null),
-                transport,
-                () -> false);
+            trustEmptyPolicy(
+                CacheBackend.open(
+                    hostConfig,
+                    Files.createDirectory(directory.resolve("cache")),
+                    CacheHistory.createInMemory(HistoryId.NONE),
+                    new ClusterClock(null),
+                    transport,
+                    () -> false));
         ApiServer _ = new ApiServer(hostConfig, tlsContext, verifier, cache, limits, hostRoutes);
         PitonClient client =
             new PitonClient(ClientOptions.of("unix://" + socket, token), transport);
@@ -182,6 +183,11 @@ final class HostWarmUp implements AutoCloseable {
       metrics.transferTo(OutputStream.nullOutputStream());
       runRounds("unix://" + socket, token);
     }
+  }
+
+  private static CacheBackend trustEmptyPolicy(CacheBackend cache) {
+    cache.trustEmptyPolicy();
+    return cache;
   }
 
   private NodeConfig.KeyFiles createKeys(TokenIssuer issuer) throws IOException {

@@ -59,6 +59,7 @@ final class StoreBackend implements Backend {
   private final StorePeers peers;
   private final Path checkpointsDirectory;
   private final StoreHistory history;
+  private final PolicyRecord policyRecord;
   private final TokenExchange tokenExchange;
   private final StoreStatusReader status;
   private final LeadershipHandover handover;
@@ -78,7 +79,7 @@ final class StoreBackend implements Backend {
     this.peers = peers;
     this.spaceRecovery = spaceRecovery;
     history = new StoreHistory(config, store, mayBeginLog);
-    PolicyRecord.attachRecord(config, history, store.getPolicies());
+    policyRecord = new PolicyRecord(config, history, store.getPolicies());
     tokenExchange =
         new TokenExchange(config, store::getPolicy, this::getTimeBounds, null, store.getServices());
     status = new StoreStatusReader(config, store, history, hasTokenKey);
@@ -187,6 +188,7 @@ final class StoreBackend implements Backend {
   @Override
   public void runPeriodicTasks() {
     peers.probePeers();
+    var _ = policyRecord.startWriteIfOutdated();
     history.recordStartedEpoch();
   }
 

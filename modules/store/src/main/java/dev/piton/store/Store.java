@@ -2,6 +2,7 @@ package dev.piton.store;
 
 import dev.piton.api.FeedSource;
 import dev.piton.api.HistoryId;
+import dev.piton.api.Policy;
 import dev.piton.api.Repository;
 import dev.piton.api.ServiceRegistry;
 import dev.piton.api.Tip;
@@ -48,6 +49,15 @@ public interface Store extends Repository, FeedSource, AutoCloseable {
    */
   static Tip restoreCheckpoint(Path checkpoint, Path dataDirectory, ReplicatedLogOptions logOptions)
       throws IOException {
+    return restoreCheckpoint(checkpoint, dataDirectory, logOptions, true);
+  }
+
+  /**
+   * @param hasLatestPolicy false for a backup, whose trust rules then await an admin's confirmation
+   */
+  static Tip restoreCheckpoint(
+      Path checkpoint, Path dataDirectory, ReplicatedLogOptions logOptions, boolean hasLatestPolicy)
+      throws IOException {
     // No request is served, so every failure also reaches this thread as an exception.
     Consumer<Throwable> fatalErrorHandler = _ -> {};
     try (Storage storage = Storage.open(dataDirectory, fatalErrorHandler)) {
@@ -56,6 +66,12 @@ public interface Store extends Repository, FeedSource, AutoCloseable {
       machine.loadSnapshot(checkpoint);
       WriteBuffer buffer = storage.createBuffer();
       storage.getMain().recordRestore(buffer);
+      Policy policy = storage.getPolicies().readPolicy();
+      if (!hasLatestPolicy && !policy.rules().isEmpty()) {
+        storage
+            .getPolicies()
+            .writePolicy(buffer, Policy.CODEC.encode(policy.withoutConfirmedRules()));
+      }
       buffer.writeRecords();
       storage.flushWrites();
       if (machine.getAppliedIndex() > 0) {

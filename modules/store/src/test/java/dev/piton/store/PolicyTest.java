@@ -13,13 +13,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.piton.api.Caller;
 import dev.piton.api.DraftQuery;
 import dev.piton.api.DraftState;
+import dev.piton.api.FileEdit;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.api.Policy;
+import dev.piton.api.Revision;
 import dev.piton.api.Scope;
 import dev.piton.api.TokenInfo;
 import dev.piton.api.Want;
 import dev.piton.api.policy.PolicyService;
+import dev.piton.merge.DraftRewriter;
 import dev.piton.model.BlobId;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Digest;
@@ -164,5 +167,60 @@ class PolicyTest extends ClusterTestBase {
                   received.add(object.id());
                 }));
     assertThat(received).isNotEmpty().doesNotContain(secret);
+  }
+
+  private void redactTexts(String... texts) {
+    List<BlobId> blobs =
+        Stream.of(texts).map(text -> new BlobId(Digest.compute(text.getBytes(UTF_8)))).toList();
+    waitUntil(() -> PolicyService.PREPARE_REDACTION.call(store, ADMIN, blobs));
+    PolicyService.REDACT.call(store, ADMIN, blobs);
+  }
+
+  @Test
+  void largeBlobThatWasRedactedWhileAbsentCannotBeUploaded() {
+    String text = "large secret".repeat(200_000);
+    redactTexts(text);
+
+    assertFailsWith(ErrorCode.REDACTED, () -> Lands.uploadBlob(store, text.getBytes(UTF_8)));
+  }
+
+  @Test
+  void squashLandsAStackThatRemovesItsRedactedFile() {
+    ChangesetId lower =
+        store.createDraft(
+            ADMIN, createChange(GENESIS, writeText("env", "secret"), writeText("kept", "text")));
+    ChangesetId upper = store.createDraft(ADMIN, createChange(lower, FileEdit.deleteFile("env")));
+    redactTexts("secret");
+
+    assertFailsWith(ErrorCode.REDACTED, () -> Lands.landDraft(store, upper));
+    assertFailsWith(
+        ErrorCode.REDACTED,
+        () ->
+            store.land(
+                ADMIN, new LandRequest.OfDraft("lower", lower, List.of(), List.of(), "Add")));
+    assertThat(
+            store.land(ADMIN, new LandRequest.OfDraft("upper", upper, List.of(), List.of(), "Add")))
+        .isInstanceOf(LandResult.Landed.class);
+  }
+
+  @Test
+  void rebaseFollowsARenameBesideADeletedRedactedFile() {
+    String text = "1\n2\n3\n4\n5\n6\n7\n8\n";
+    String secret = "secret\nsecret\n";
+    ChangesetId base = landOnTip(store, writeText("old", text), writeText("env", secret));
+    ChangesetId draft =
+        store.createDraft(ADMIN, createChange(base, writeText("old", "0\n" + text)));
+    ChangesetId onto =
+        landOnTip(
+            store,
+            FileEdit.deleteFile("old"),
+            FileEdit.deleteFile("env"),
+            writeText("new", text + "9\n"));
+    redactTexts(secret);
+
+    ChangesetId rebased =
+        new DraftRewriter(store).rebaseDraft(ADMIN, draft, new Revision.Id(onto), List.of());
+
+    assertThat(Lands.diffWithParent(store, rebased)).isEqualTo(Lands.toPaths("new"));
   }
 }

@@ -8,6 +8,7 @@ import dev.piton.model.StoredObject;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** The newest policy that a node has seen of one history. It never goes back. Thread-safe. */
 public final class PolicyHolder {
@@ -16,10 +17,20 @@ public final class PolicyHolder {
   private volatile State state = new State(Policy.EMPTY, new CompletableFuture<>());
   private Consumer<Policy> recorder = _ -> {};
   private volatile Consumer<Caller> tokenCheck = _ -> {};
+  private volatile Supplier<Optional<String>> refusal = Optional::empty;
 
   /** {@code check} throws if the caller's token has expired, or its signing key is revoked. */
   public void setTokenCheck(Consumer<Caller> check) {
     tokenCheck = check;
+  }
+
+  /** {@code newRefusal} returns why the node cannot enforce the policy, if it cannot. */
+  public void setRefusal(Supplier<Optional<String>> newRefusal) {
+    refusal = newRefusal;
+  }
+
+  public Optional<String> findRefusal() {
+    return refusal.get();
   }
 
   /** Throws unless {@code caller} may write now, under {@code policy}. */

@@ -47,8 +47,8 @@ public final class PolicyService {
           .toListCodec();
 
   /**
-   * Redacts all the blobs or none. INVALID_REQUEST if main's tip has one, and NOT_FOUND if one is
-   * absent.
+   * Redacts all the blobs or none. INVALID_REQUEST if main's tip has one. A blob may be absent, as
+   * after a restore.
    */
   public static final ServiceMethod<List<BlobId>, Policy> REDACT = createChange("redact", BLOB_IDS);
 

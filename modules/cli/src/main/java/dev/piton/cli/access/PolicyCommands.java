@@ -18,10 +18,15 @@ final class PolicyCommands {
   }
 
   /** Prints nothing unless {@code json} is enabled. */
-  static <Q> void changePolicy(
+  static <Q> Policy changePolicy(
       Invocation invocation, ServiceMethod<Q, Policy> method, Q request, JsonOption json) {
     Policy policy =
         PolicyChange.changePolicy(invocation.getClient(), invocation.getCaller(), method, request);
+    printVersion(invocation, policy, json);
+    return policy;
+  }
+
+  static void printVersion(Invocation invocation, Policy policy, JsonOption json) {
     if (json.isEnabled()) {
       invocation.getStdout().printJson(new Changed(policy.version()));
     }

@@ -7,6 +7,8 @@ import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.JsonOption;
 import dev.piton.cli.framework.Subcommand;
 import dev.piton.model.BlobId;
+import dev.piton.model.ErrorCode;
+import dev.piton.model.PitonException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -42,6 +44,7 @@ public final class RedactCommand implements Subcommand {
         invocation.printWarning("waiting for the leader to scan main's tip");
       }
       PolicyCommands.changePolicy(invocation, PolicyService.REDACT, blobIds, json);
+      blobIds.forEach(id -> warnIfAbsent(invocation, id));
       return;
     }
     List<String> blobs =
@@ -53,6 +56,17 @@ public final class RedactCommand implements Subcommand {
       invocation.getStdout().printJson(new Listing(blobs));
     } else {
       blobs.forEach(invocation.getStdout()::printLine);
+    }
+  }
+
+  private static void warnIfAbsent(Invocation invocation, BlobId id) {
+    try {
+      var _ = invocation.getClient().findBlob(id);
+    } catch (PitonException e) {
+      if (e.getCode() == ErrorCode.NOT_FOUND) {
+        invocation.printWarning(
+            "blob=" + id + " does not exist; it is redacted in case it arrives, but check the id");
+      }
     }
   }
 

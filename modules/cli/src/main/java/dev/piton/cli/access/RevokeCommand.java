@@ -1,5 +1,7 @@
 package dev.piton.cli.access;
 
+import dev.piton.api.Deadline;
+import dev.piton.api.Policy;
 import dev.piton.api.Revocations;
 import dev.piton.api.policy.PolicyService;
 import dev.piton.cli.framework.Invocation;
@@ -7,6 +9,7 @@ import dev.piton.cli.framework.JsonOption;
 import dev.piton.cli.framework.Output;
 import dev.piton.cli.framework.Subcommand;
 import dev.piton.cli.framework.TerminalText;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -46,9 +49,19 @@ public final class RevokeCommand implements Subcommand {
     if (target.tokenId != null) {
       PolicyCommands.changePolicy(invocation, PolicyService.REVOKE_TOKEN, target.tokenId, json);
     } else if (target.subject != null) {
-      PolicyCommands.changePolicy(invocation, PolicyService.REVOKE_SUBJECT, target.subject, json);
+      revokeSubject(invocation, target.subject);
     } else if (target.isListing) {
       printRevocations(PolicyCommands.readPolicy(invocation).revocations(), invocation.getStdout());
+    }
+  }
+
+  private void revokeSubject(Invocation invocation, String subject) {
+    Policy policy =
+        PolicyCommands.changePolicy(invocation, PolicyService.REVOKE_SUBJECT, subject, json);
+    if (policy.rules().stream().anyMatch(rule -> rule.grant().subject().equals(subject))) {
+      // An OIDC token states whole seconds, so only one of the next second counts as later.
+      Deadline.after(Duration.ofMillis(1000 - System.currentTimeMillis() % 1000))
+          .sleepUntilExpired();
     }
   }
 

@@ -2,7 +2,9 @@ package dev.piton.cli.access;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.piton.api.Policy;
 import dev.piton.api.TrustRule;
+import dev.piton.api.policy.PolicyChange;
 import dev.piton.api.policy.PolicyService;
 import dev.piton.cli.framework.CommandException;
 import dev.piton.cli.framework.ExitCode;
@@ -24,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -34,7 +37,12 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "trust",
     description = "Say which OIDC tokens can be exchanged for tokens.",
-    subcommands = {TrustCommand.Add.class, TrustCommand.ListRules.class, TrustCommand.Remove.class})
+    subcommands = {
+      TrustCommand.Add.class,
+      TrustCommand.Confirm.class,
+      TrustCommand.ListRules.class,
+      TrustCommand.Remove.class
+    })
 public final class TrustCommand {
   @Command(name = "add", description = "Add a rule, or replace the one of that name.")
   static final class Add implements Subcommand {
@@ -134,6 +142,34 @@ public final class TrustCommand {
     }
   }
 
+  @Command(name = "confirm", description = "Let rules of a restored backup give tokens again.")
+  static final class Confirm implements Subcommand {
+    @Parameters(arity = "1..*", paramLabel = "NAME", description = "A rule's name.")
+    private List<String> names;
+
+    @Mixin private JsonOption json;
+
+    @Override
+    public void run(Invocation invocation) {
+      Policy policy = PolicyCommands.readPolicy(invocation);
+      List<TrustRule> rules =
+          policy.unconfirmedRules().stream().filter(rule -> names.contains(rule.name())).toList();
+      for (String name : names) {
+        if (policy.findRule(name) == null
+            && rules.stream().noneMatch(rule -> rule.name().equals(name))) {
+          throw PitonException.notFound(
+              "rule=" + PitonException.quoteValue(name) + " does not exist");
+        }
+      }
+      for (TrustRule rule : rules) {
+        policy =
+            PolicyChange.changePolicy(
+                invocation.getClient(), invocation.getCaller(), PolicyService.ADD_RULE, rule);
+      }
+      PolicyCommands.printVersion(invocation, policy, json);
+    }
+  }
+
   @Command(name = "list", description = "Print the rules.")
   static final class ListRules implements Subcommand {
     private record Rule(
@@ -145,8 +181,9 @@ public final class TrustCommand {
         List<RepositoryPath> land,
         List<RepositoryPath> draft,
         boolean host,
-        String keys) {
-      static Rule of(TrustRule rule) {
+        String keys,
+        boolean confirmed) {
+      static Rule of(TrustRule rule, boolean isConfirmed) {
         TrustRule.Grant grant = rule.grant();
         return new Rule(
             rule.name(),
@@ -157,7 +194,8 @@ public final class TrustCommand {
             grant.landPaths(),
             grant.draftPaths(),
             grant.isHost(),
-            rule.keySet() == null ? "discovery" : "file");
+            rule.keySet() == null ? "discovery" : "file",
+            isConfirmed);
       }
 
       String formatLine() {
@@ -168,7 +206,8 @@ public final class TrustCommand {
         line.append(" subject=").append(subject);
         land.forEach(path -> line.append(" land=").append(path.isRoot() ? "." : path));
         draft.forEach(path -> line.append(" draft=").append(path.isRoot() ? "." : path));
-        return TerminalText.escapeLine(line + (host ? " host" : "") + " keys=" + keys);
+        return TerminalText.escapeLine(
+            line + (host ? " host" : "") + " keys=" + keys + (confirmed ? "" : " unconfirmed"));
       }
     }
 
@@ -178,8 +217,12 @@ public final class TrustCommand {
 
     @Override
     public void run(Invocation invocation) {
+      Policy policy = PolicyCommands.readPolicy(invocation);
       List<Rule> rules =
-          PolicyCommands.readPolicy(invocation).rules().stream().map(Rule::of).toList();
+          Stream.concat(
+                  policy.rules().stream().map(rule -> Rule.of(rule, true)),
+                  policy.unconfirmedRules().stream().map(rule -> Rule.of(rule, false)))
+              .toList();
       if (json.isEnabled()) {
         invocation.getStdout().printJson(new Listing(rules));
       } else {

@@ -130,6 +130,8 @@ public final class RestoreCommand implements Subcommand {
       } else {
         initializer.initializeStore(NodeConfigFile.read(requireNonNull(configFile)));
       }
+      stderr.printLine(
+          "The backup has the policy of its time. Before you issue tokens, repeat later redactions; no trust rule gives a token until `piton trust confirm`.");
       return new Summary(manifest.changeset(), manifest.sequence());
     }
   }

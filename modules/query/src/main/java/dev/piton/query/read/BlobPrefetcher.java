@@ -4,7 +4,9 @@ import dev.piton.api.Blobs;
 import dev.piton.api.Repository;
 import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
+import dev.piton.model.ErrorCode;
 import dev.piton.model.ObjectId;
+import dev.piton.model.PitonException;
 import dev.piton.model.StoredObject;
 import dev.piton.model.TreeValue;
 import java.util.HashMap;
@@ -62,6 +64,13 @@ public final class BlobPrefetcher {
       sizeBytes += ids.add(blob.id()) ? blob.sizeBytes() : 0;
     }
     batch.clear();
-    repository.readObjects(ids).forEach(object -> batch.put(object.id(), object));
+    try {
+      repository.readObjects(ids).forEach(object -> batch.put(object.id(), object));
+    } catch (PitonException e) {
+      // Each blob of this batch is then read alone, so that only a redacted one fails.
+      if (e.getCode() != ErrorCode.REDACTED) {
+        throw e;
+      }
+    }
   }
 }

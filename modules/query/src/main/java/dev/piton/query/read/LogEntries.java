@@ -2,8 +2,8 @@ package dev.piton.query.read;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.piton.api.Blobs;
 import dev.piton.api.HistoryEntry;
+import dev.piton.api.Redactions;
 import dev.piton.api.Repository;
 import dev.piton.api.RequestContext;
 import dev.piton.api.Want;
@@ -86,11 +86,11 @@ public final class LogEntries {
             toEntry(
                 header,
                 proposers.get(header.id),
-                readMessage(repository, header.changeset.description().message(), blobs)))
+                readMessage(header.changeset.description().message(), blobs)))
         .toList();
   }
 
-  private static String readMessage(Repository repository, Text message, BlobPrefetcher blobs) {
+  private static String readMessage(Text message, BlobPrefetcher blobs) {
     try {
       return switch (message) {
         case Text.Inline inline -> inline.value();
@@ -100,8 +100,7 @@ public final class LogEntries {
       if (e.getCode() != ErrorCode.REDACTED) {
         throw e;
       }
-      // Any message of the prefetched batch may be the redacted one.
-      return Blobs.readMessage(repository, message);
+      return Redactions.MESSAGE_PLACEHOLDER;
     }
   }
 

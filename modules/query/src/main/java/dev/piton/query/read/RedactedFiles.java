@@ -69,19 +69,28 @@ public final class RedactedFiles {
    * an index would decide between a result and an error by the secret's content. Each page checks
    * again, so it reads only what differs from a recent tip, which has no such file.
    */
-  public static void checkSearch(
+  public static void checkIndexedSearch(
       Repository repository,
       Snapshot revision,
       List<RepositoryPath> paths,
       Predicate<RepositoryPath> isSelected) {
     Supplier<TreeId> cleanRoot =
         () -> {
-          Tip recent = repository.readRecentTip();
-          return repository.getPolicy().redactions().mayAffect(recent.sequence())
+          Tip recent = repository.findKnownTip();
+          return recent == null || repository.getPolicy().redactions().mayAffect(recent.sequence())
               ? Tree.EMPTY_ID
               : recent.root();
         };
     checkFiles(repository, revision, cleanRoot, paths, isSelected);
+  }
+
+  /** As {@link #checkIndexedSearch}, with only the trees that a search without an index reads. */
+  public static void checkScan(
+      Repository repository,
+      Snapshot revision,
+      List<RepositoryPath> paths,
+      Predicate<RepositoryPath> isSelected) {
+    checkFiles(repository, revision, () -> Tree.EMPTY_ID, paths, isSelected);
   }
 
   private static void checkFiles(

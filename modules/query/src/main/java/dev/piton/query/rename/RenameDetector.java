@@ -1,10 +1,13 @@
 package dev.piton.query.rename;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
+import dev.piton.model.ErrorCode;
 import dev.piton.model.Limits;
+import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.query.read.Interruptions;
 import dev.piton.query.text.ComparisonMemory;
@@ -393,10 +396,10 @@ public final class RenameDetector {
     for (Group group : groups) {
       List<List<File>> sides = group.orderSides();
       Map<File, ContentFingerprint> index = new LinkedHashMap<>();
-      sides.getFirst().forEach(file -> index.put(file, new ContentFingerprint(reader.apply(file))));
+      sides.getFirst().forEach(file -> index.put(file, readFingerprint(reader, file)));
       for (File file : sides.getLast()) {
         Interruptions.yieldOrCancel("rename detection");
-        ContentFingerprint fingerprint = new ContentFingerprint(reader.apply(file));
+        ContentFingerprint fingerprint = readFingerprint(reader, file);
         for (Map.Entry<File, ContentFingerprint> other : index.entrySet()) {
           if (fingerprint.hasComparableSize(other.getValue())) {
             segmentCount += fingerprint.getSegmentCount() + other.getValue().getSegmentCount();
@@ -416,6 +419,18 @@ public final class RenameDetector {
       }
     }
     return true;
+  }
+
+  /** A redacted file resembles none, so it pairs only by its id. */
+  private static ContentFingerprint readFingerprint(Function<File, byte[]> reader, File file) {
+    try {
+      return new ContentFingerprint(reader.apply(file));
+    } catch (PitonException e) {
+      if (e.getCode() != ErrorCode.REDACTED) {
+        throw e;
+      }
+      return new ContentFingerprint(file.contentId.toString().getBytes(UTF_8));
+    }
   }
 
   private static long sumSizes(List<File> files) {

@@ -91,6 +91,7 @@ public final class ObjectSelection {
   private final List<GitObject> looseObjects = new ArrayList<>();
   private final Deltas deltas = new Deltas();
   private final BloblessTrees bloblessTrees;
+  private boolean omitsRedactedBlobs;
   private final long commitBytes;
   private long objectCount;
   private long contentBytes;
@@ -126,10 +127,13 @@ public final class ObjectSelection {
           .filter(Objects::nonNull)
           .findFirst()
           .ifPresent(root -> objects.prefetchPaths(root, hint, true));
+      // With a filter, the client has not asked for these blobs, and fetches any that it lacks.
+      omitsRedactedBlobs = !filter.equals(ObjectFilter.NONE);
       for (CommitNode want : selection.listSentWants()) {
         addRoot(want, selection.findBestHave(), hint, ObjectFilter.NONE);
       }
       runVisits();
+      omitsRedactedBlobs = false;
     }
     if (filter.depthLimit() == 0) {
       return;
@@ -331,6 +335,12 @@ public final class ObjectSelection {
       @Nullable GitTreeEntry old,
       long limitBytes,
       Map<GitId, Long> unresolvedBlobs) {
+    if (omitsRedactedBlobs
+        && entry.source() != null
+        && entry.source().value() instanceof TreeValue.File redactable
+        && objects.getRepository().getPolicy().redactions().isRedacted(redactable.blob().id())) {
+      return false;
+    }
     TreeValue.File file = Deltas.findFile(entry);
     if (file == null && limitBytes < Long.MAX_VALUE) {
       unresolvedBlobs.putIfAbsent(entry.id(), limitBytes);

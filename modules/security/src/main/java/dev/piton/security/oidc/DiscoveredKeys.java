@@ -1,7 +1,6 @@
 package dev.piton.security.oidc;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.util.JSONObjectUtils;
@@ -16,13 +15,14 @@ import java.text.ParseException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The keys that one issuer's discovery document names. They are kept through its outages, and
+ * The keys that one issuer's discovery document names. They outlast an outage of a day, and
  * whatever tokens arrive, at most one download begins in {@link #MIN_DOWNLOAD_INTERVAL}.
  * Thread-safe.
  */
@@ -30,11 +30,15 @@ final class DiscoveredKeys {
   private static final Logger LOG = LoggerFactory.getLogger(DiscoveredKeys.class);
   private static final Duration MIN_DOWNLOAD_INTERVAL = Duration.ofSeconds(5);
   private static final Duration REFRESH_INTERVAL = Duration.ofMinutes(5);
+  private static final Duration MAX_KEY_AGE = Duration.ofDays(1);
+  private static final int MAX_WAITING_COUNT = 64;
   private static final Duration TIMEOUT = Duration.ofSeconds(4);
   private static final int MAX_DOCUMENT_BYTES = 256 << 10;
 
   private final String issuer;
   private volatile @Nullable JWKSet keys;
+  private final Semaphore waitPermits = new Semaphore(MAX_WAITING_COUNT);
+  private volatile Deadline keysExpiry = Deadline.after(Duration.ZERO);
   private volatile boolean hasFailed;
   private volatile Deadline nextRefresh = Deadline.after(Duration.ZERO);
   private Deadline nextDownload = Deadline.after(Duration.ZERO);
@@ -44,22 +48,43 @@ final class DiscoveredKeys {
     this.issuer = issuer;
   }
 
-  /** Throws UNAVAILABLE if no key is known for {@code token}, and the issuer cannot be asked. */
-  JWKSet getKeys(OidcToken token) {
-    JWKSet known = keys;
-    if (known == null || token.selectKeys(known).isEmpty()) {
-      return Deadline.after(TIMEOUT)
-          .awaitResult(startDownloadIfDue(), "the keys of issuer=" + issuer);
-    }
-    if (nextRefresh.isExpired()) {
+  /**
+   * Throws UNAVAILABLE if no known key has signed {@code token}, and the issuer cannot be asked.
+   */
+  boolean hasSigned(OidcToken token) {
+    if (keys != null && nextRefresh.isExpired()) {
       // An idle node's keys may be old, so it waits for a download, but not for a failing one.
-
       CompletableFuture<JWKSet> refresh = startDownloadIfDue();
       if (!hasFailed) {
         Deadline.after(TIMEOUT).awaitCompletion(refresh);
       }
     }
-    return requireNonNull(keys);
+    JWKSet known = keys;
+    return (known != null && !keysExpiry.isExpired() && token.isSignedBy(known))
+        || token.isSignedBy(awaitCurrentKeys());
+  }
+
+  /** The issuer may have published a key since the last download, so a refusal needs another. */
+  private JWKSet awaitCurrentKeys() {
+    CompletableFuture<JWKSet> current;
+    Deadline dueTime;
+    synchronized (this) {
+      boolean mustWait = download.isDone() && !nextDownload.isExpired() && !hasFailed;
+      dueTime = mustWait ? nextDownload : null;
+      current = startDownloadIfDue();
+    }
+    if (dueTime != null) {
+      if (!waitPermits.tryAcquire()) {
+        throw PitonException.overloaded("too many exchanges wait for the keys of issuer=" + issuer);
+      }
+      try {
+        dueTime.sleepUntilExpired();
+      } finally {
+        waitPermits.release();
+      }
+      current = startDownloadIfDue();
+    }
+    return Deadline.after(TIMEOUT).awaitResult(current, "the keys of issuer=" + issuer);
   }
 
   private synchronized CompletableFuture<JWKSet> startDownloadIfDue() {
@@ -84,7 +109,8 @@ final class DiscoveredKeys {
         throw new IOException(
             "jwks_uri=" + PitonException.quoteValue(url) + " is not an https URL");
       }
-      JWKSet downloaded = JWKSet.parse(downloadText(url));
+      JWKSet downloaded = OidcVerifier.parseKeys(downloadText(url));
+      keysExpiry = Deadline.after(MAX_KEY_AGE);
       keys = downloaded;
       nextRefresh = Deadline.after(REFRESH_INTERVAL);
       hasFailed = false;

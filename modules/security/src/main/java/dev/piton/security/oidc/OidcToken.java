@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -46,7 +47,8 @@ public final class OidcToken {
           JWSAlgorithm.PS384,
           JWSAlgorithm.PS512,
           JWSAlgorithm.ES256,
-          JWSAlgorithm.ES384);
+          JWSAlgorithm.ES384,
+          JWSAlgorithm.ES512);
 
   private final SignedJWT jwt;
   private final JWTClaimsSet claims;
@@ -144,7 +146,7 @@ public final class OidcToken {
   }
 
   /** Returns the keys that the header could mean. A key or a URL in the header is ignored. */
-  List<JWK> selectKeys(JWKSet keys) {
+  private List<JWK> selectKeys(JWKSet keys) {
     JWSHeader header =
         new JWSHeader.Builder(jwt.getHeader().getAlgorithm())
             .keyID(jwt.getHeader().getKeyID())
@@ -166,11 +168,13 @@ public final class OidcToken {
     }
   }
 
-  /** Returns the end of the second in which the token was issued, and at most {@code now}. */
+  /**
+   * Returns the earliest time at which the token can have been issued, and at most {@code now}, so
+   * that none escapes a revocation of its subject.
+   */
   public Instant getIssueTime(Instant now) {
-    return claims.getIssueTime() == null
-        ? now
-        : Collections.min(List.of(now, claims.getIssueTime().toInstant().plusMillis(999)));
+    Date time = claims.getIssueTime() != null ? claims.getIssueTime() : claims.getNotBeforeTime();
+    return time == null ? Instant.EPOCH : Collections.min(List.of(now, time.toInstant()));
   }
 
   /** Names the run or the workload, for the log. */

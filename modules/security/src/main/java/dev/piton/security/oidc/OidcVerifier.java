@@ -1,20 +1,21 @@
 package dev.piton.security.oidc;
 
-import static java.util.Objects.requireNonNull;
-
 import com.nimbusds.jose.jwk.ECKey;
+import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.RSAKey;
+import com.nimbusds.jose.util.JSONObjectUtils;
 import dev.piton.api.TrustRule;
 import dev.piton.model.PitonException;
 import java.text.ParseException;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the rule that accepts an OIDC token. It contacts only issuers that a rule names.
@@ -35,48 +36,63 @@ public final class OidcVerifier {
     return keys.toString();
   }
 
-  private static JWKSet parseKeys(String text) {
+  /** Skips each key that cannot be parsed, as RFC 7517 asks in section 5. */
+  static JWKSet parseKeys(String text) {
     try {
-      return JWKSet.parse(text);
+      List<JWK> keys = new ArrayList<>();
+      for (Object member : JSONObjectUtils.getJSONArray(JSONObjectUtils.parse(text), "keys")) {
+        try {
+          keys.add(JWK.parse(JSONObjectUtils.getJSONObject(Map.of("key", member), "key")));
+        } catch (ParseException | RuntimeException _) {
+          // It verifies no token.
+        }
+      }
+      return new JWKSet(keys);
     } catch (ParseException | RuntimeException _) {
       throw PitonException.invalidRequest("the key set is not a JSON Web Key Set in UTF-8");
     }
   }
 
   /**
-   * Returns the first of {@code candidates} whose keys have signed {@code token}, and whose claims
-   * it has. Only a token with a valid signature is told which claims it lacks.
+   * Returns the first of {@code candidates} whose claims {@code token} has, if that rule's keys
+   * have signed it. Only a token with a valid signature is told which claims it lacks.
    */
   public TrustRule findRule(OidcToken token, List<TrustRule> candidates) {
-    Map<Optional<String>, Boolean> isSignedByKeySet = new HashMap<>();
-
-    // The matching rules come first, so that no other rule's issuer is asked for a valid token.
-    List<TrustRule> ordered = new ArrayList<>();
-    Map<Boolean, List<TrustRule>> byMatch =
-        candidates.stream()
-            .collect(Collectors.partitioningBy(rule -> token.listUnmetClaims(rule).isEmpty()));
-    ordered.addAll(requireNonNull(byMatch.get(true)));
-    ordered.addAll(requireNonNull(byMatch.get(false)));
-    for (TrustRule rule : ordered) {
-      if (isSignedByKeySet.computeIfAbsent(
-          Optional.ofNullable(rule.keySet()), _ -> token.isSignedBy(getKeys(rule, token)))) {
-        List<String> unmetClaims = token.listUnmetClaims(rule);
-        if (unmetClaims.isEmpty()) {
+    TrustRule match = findMatch(token, candidates);
+    Set<Optional<String>> triedKeySets = new HashSet<>();
+    // The claims alone choose the rule. Otherwise its outdated keys would yield to a wider rule.
+    for (TrustRule rule : match != null ? List.of(match) : candidates) {
+      if (triedKeySets.add(Optional.ofNullable(rule.keySet())) && isSigned(token, rule)) {
+        if (match != null) {
           return rule;
         }
         throw OidcToken.createRejection(
             "matches no rule; for rule=%s it differs in claims=%s"
-                .formatted(rule.name(), unmetClaims));
+                .formatted(rule.name(), token.listUnmetClaims(rule)));
       }
     }
     throw OidcToken.createRejection("has no valid signature of a key of its issuer");
   }
 
-  private JWKSet getKeys(TrustRule rule, OidcToken token) {
+  /** Returns whether {@link #findRule} needs no key from the issuer. */
+  public static boolean hasLocalKeys(OidcToken token, List<TrustRule> candidates) {
+    TrustRule match = findMatch(token, candidates);
+    return (match != null ? List.of(match) : candidates)
+        .stream().allMatch(rule -> rule.keySet() != null);
+  }
+
+  private static @Nullable TrustRule findMatch(OidcToken token, List<TrustRule> candidates) {
+    return candidates.stream()
+        .filter(rule -> token.listUnmetClaims(rule).isEmpty())
+        .findFirst()
+        .orElse(null);
+  }
+
+  private boolean isSigned(OidcToken token, TrustRule rule) {
     return rule.keySet() != null
-        ? parseKeys(rule.keySet())
+        ? token.isSignedBy(parseKeys(rule.keySet()))
         : keysByIssuer
             .computeIfAbsent(rule.condition().issuer(), DiscoveredKeys::new)
-            .getKeys(token);
+            .hasSigned(token);
   }
 }

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,14 +33,32 @@ public final class PolicyFollower implements AutoCloseable {
   private final HttpRepository upstream;
   private final PolicyHolder policies;
   private final boolean isHost;
+  private final Runnable confirmationListener;
   private final Set<Endpoint> polledNodes = ConcurrentHashMap.newKeySet();
   private final List<Thread> threads = new ArrayList<>();
   private volatile boolean hasFirstOutcome;
   private volatile boolean isClosed;
 
-  /** Also has {@code registry} serve the policy downstream. */
+  /** Whether the policy is the upstream's, as of its last contact or of an intact record. */
+  private volatile boolean isConfirmed;
+
+  private volatile Supplier<Optional<String>> rejection = Optional::empty;
+
+  /**
+   * Also has {@code registry} serve the policy downstream.
+   *
+   * @param isRecorded whether {@code policies} has the policy of the node's last run
+   * @param confirmationListener runs whenever the upstream has confirmed the policy after a gap
+   */
   public PolicyFollower(
-      Role role, HttpRepository upstream, PolicyHolder policies, ServiceRegistry registry) {
+      Role role,
+      HttpRepository upstream,
+      PolicyHolder policies,
+      ServiceRegistry registry,
+      boolean isRecorded,
+      Runnable confirmationListener) {
+    this.confirmationListener = confirmationListener;
+    this.isConfirmed = isRecorded;
     this.isHost = role == Role.HOST;
     this.upstream = upstream;
     this.policies = policies;
@@ -62,6 +81,25 @@ public final class PolicyFollower implements AutoCloseable {
         });
   }
 
+  /** {@code newRejection} returns why the upstream rejects this joined host, if it does. */
+  public void setRejection(Supplier<Optional<String>> newRejection) {
+    rejection = newRejection;
+  }
+
+  /** Takes the current policy for the upstream's. */
+  public void confirmPolicy() {
+    isConfirmed = true;
+  }
+
+  /** Returns why this node cannot enforce the policy, and so must serve no one. */
+  public Optional<String> findRefusal() {
+    Optional<String> reason = rejection.get();
+    return reason.isPresent() || isConfirmed
+        ? reason
+        : Optional.of(
+            "this cache has no intact copy of the policy, and has yet to reach its upstream");
+  }
+
   /** Returns whether the first request to the upstream has ended. */
   public boolean hasFirstOutcome() {
     return hasFirstOutcome;
@@ -73,12 +111,20 @@ public final class PolicyFollower implements AutoCloseable {
     while (!isClosed) {
       try {
         long version = policies.getPolicy().version();
+        isCurrent &= isConfirmed;
         (isCurrent ? awaitPolicy(version) : PolicyService.POLL.call(upstream, version))
             .ifPresent(policies::adoptPolicy);
+        if (!isCurrent) {
+          confirmPolicy();
+          confirmationListener.run();
+        }
         isCurrent = true;
       } catch (RuntimeException e) {
         LOG.debug("cannot read the upstream's policy: {}", e.toString());
         isCurrent = false;
+        if (rejection.get().isPresent()) {
+          isConfirmed = false;
+        }
       }
       hasFirstOutcome = true;
       if (!isCurrent) {

@@ -2,6 +2,7 @@ package dev.piton.server.access;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.api.Deadline;
 import dev.piton.api.ExchangedToken;
 import dev.piton.api.Policy;
 import dev.piton.api.Scope;
@@ -26,6 +27,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,6 +41,7 @@ import org.slf4j.LoggerFactory;
 public final class TokenExchange {
   private static final Logger LOG = LoggerFactory.getLogger(TokenExchange.class);
   private static final Duration LIFETIME = Duration.ofMinutes(15);
+  private static final Duration VERIFICATION_TIMEOUT = Duration.ofSeconds(2);
   private static final int MAX_BODY_BYTES = 16 << 10;
 
   /**
@@ -63,6 +66,10 @@ public final class TokenExchange {
   private final @Nullable NodeTokenSigner signer;
   private final OidcVerifier verifier = new OidcVerifier();
   private final RateLimit rateLimit;
+
+  /** Leaves most processors to requests with a token. */
+  private final Semaphore verificationPermits =
+      new Semaphore(Math.max(1, Runtime.getRuntime().availableProcessors() / 4), true);
 
   /** {@code upstream} is null on a store. */
   public TokenExchange(
@@ -127,6 +134,9 @@ public final class TokenExchange {
     Instant now = bounds.latest();
     OidcToken token = new OidcToken(text);
     List<TrustRule> candidates = token.selectCandidates(policy.get().rules(), now);
+    // A forged token then takes nothing from the limit of the valid ones.
+    TrustRule verifiedRule =
+        OidcVerifier.hasLocalKeys(token, candidates) ? verifyLocally(token, candidates) : null;
     if (!rateLimit.tryAcquire()) {
       throw PitonException.overloaded(
           "the node exchanges at most " + rateLimit.getCountPerSecond() + " tokens a second");
@@ -134,7 +144,7 @@ public final class TokenExchange {
     if (signer == null) {
       return ExchangedToken.EXCHANGE.call(requireNonNull(upstream), text);
     }
-    TrustRule rule = verifier.findRule(token, candidates);
+    TrustRule rule = verifiedRule != null ? verifiedRule : verifier.findRule(token, candidates);
     Instant issueTime = token.getIssueTime(now);
     if (policy
         .get()
@@ -165,6 +175,17 @@ public final class TokenExchange {
         scopeText,
         "exchanged rule=%s token_id=%s %s"
             .formatted(rule.name(), UnverifiedTokens.readTokenId(issued), token.describeSource()));
+  }
+
+  private TrustRule verifyLocally(OidcToken token, List<TrustRule> candidates) {
+    if (!Deadline.after(VERIFICATION_TIMEOUT).acquirePermits(verificationPermits, 1)) {
+      throw PitonException.overloaded("too many exchanges wait for the check of their signature");
+    }
+    try {
+      return verifier.findRule(token, candidates);
+    } finally {
+      verificationPermits.release();
+    }
   }
 
   /** Returns null in an outage, which must not end the reads of a job that may also write. */

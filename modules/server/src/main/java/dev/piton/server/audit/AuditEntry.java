@@ -15,6 +15,7 @@ import dev.piton.model.ChangesetId;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
+import dev.piton.model.git.GitId;
 import dev.piton.server.http.ReadRecord;
 import dev.piton.server.http.RequestRecord;
 import dev.piton.server.http.Route;
@@ -109,6 +110,7 @@ final class AuditEntry {
       }
 
       case ServiceCall call -> arguments.addValue(call.name());
+      case GitId id -> arguments.addValue("git:" + id);
       case Boolean _ -> {} // An RPC without arguments.
       default -> arguments.addValue(argument);
     }
@@ -174,6 +176,9 @@ final class AuditEntry {
   }
 
   private static String describeOutcome(RequestRecord request) {
+    if (request.status() == RequestRecord.RUNNING) {
+      return "running";
+    }
     return switch (request.failure()) {
       case null ->
           request.read() == null ? "ok" : requireNonNullElse(request.read().getResult(), "ok");

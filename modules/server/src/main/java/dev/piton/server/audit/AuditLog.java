@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.piton.api.Caller;
 import dev.piton.api.HostService;
 import dev.piton.api.ServiceCall;
+import dev.piton.client.protocol.FeedProtocol;
 import dev.piton.client.protocol.FetchProtocol;
 import dev.piton.io.BackgroundThreads;
 import dev.piton.server.http.RequestRecord;
@@ -89,7 +90,7 @@ public final class AuditLog implements Consumer<RequestRecord>, AutoCloseable {
   @Override
   public void accept(RequestRecord request) {
     Caller caller = request.caller();
-    if (caller == null || caller.equals(Caller.ANONYMOUS)) {
+    if (caller == null || request.isAnonymous()) {
       // A successful exchange has proved who sent it.
       if (request.outcome() == null && !anonymousLines.tryAcquire()) {
         droppedCount.increment();
@@ -109,7 +110,9 @@ public final class AuditLog implements Consumer<RequestRecord>, AutoCloseable {
     String path = request.route() == null ? "" : request.route().path();
     return IGNORED_PATHS.contains(path)
         || (caller.token().isEmpty()
-            && (path.startsWith("/v1/rpc/") || path.equals(FetchProtocol.PATH)))
+            && (path.startsWith("/v1/rpc/")
+                || path.equals(FetchProtocol.PATH)
+                || path.equals(FeedProtocol.PATH)))
         || (caller.isHost()
             && request.read() != null
             && request.read().getArguments().stream().anyMatch(AuditLog::isHostReport));

@@ -9,7 +9,6 @@ import dev.piton.api.RequestContext;
 import dev.piton.client.PitonClient;
 import dev.piton.model.Limits;
 import dev.piton.model.PitonException;
-import dev.piton.model.git.GitId;
 import dev.piton.remote.GitRemote;
 import dev.piton.remote.RemoteResponse;
 import dev.piton.remote.RemoteUrl;
@@ -103,9 +102,8 @@ public final class GitEndpoints {
       response.markRelayed();
     }
     try (InputStream body = openBody(exchange)) {
+      response.setWantListener(exchange.getReadRecord()::setArguments);
       remote.serveUploadPack(url, protocol, body, response);
-      GitId commit = response.findSentCommit();
-      exchange.getReadRecord().setArguments(commit == null ? List.of() : List.of("git:" + commit));
     } catch (ZipException | EOFException e) {
       sendError(response, PitonException.invalidRequest("the body is not valid gzip"));
     } catch (PitonException e) {

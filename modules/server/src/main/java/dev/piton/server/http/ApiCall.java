@@ -19,6 +19,7 @@ import dev.piton.server.admission.RequestClass;
 import dev.piton.server.admission.Ticket;
 import dev.piton.server.http.ConnectionAccount.Peer;
 import java.io.IOException;
+import java.net.SocketAddress;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.HexFormat;
@@ -59,6 +60,8 @@ final class ApiCall implements AdmissionRequest {
   private final ClientChannel channel;
   private final String requestId;
   private final EndPoint endPoint;
+  private final String target;
+  private final @Nullable SocketAddress clientAddress;
   private final long startNanos = System.nanoTime();
   private final RequestWaits waits = new RequestWaits();
   private @Nullable Caller caller;
@@ -68,6 +71,7 @@ final class ApiCall implements AdmissionRequest {
   private @Nullable Ticket runningTicket;
   private Duration timeout = RequestContext.TIMEOUT;
   private boolean delaysDrain;
+  private boolean isReported;
 
   ApiCall(
       RouteTable router,
@@ -89,6 +93,8 @@ final class ApiCall implements AdmissionRequest {
     this.account = account;
     this.channel = new ClientChannel(request, response, account, this::prepareCommit);
     this.requestId = chooseRequestId(request);
+    this.target = request.getHttpURI().getPathQuery();
+    this.clientAddress = request.getConnectionMetaData().getRemoteSocketAddress();
     this.endPoint = request.getConnectionMetaData().getConnection().getEndPoint();
   }
 
@@ -352,21 +358,36 @@ final class ApiCall implements AdmissionRequest {
     completeRequest(RequestRecord.ABORTED, failure);
   }
 
+  /** Reports a response in progress once, so that a crash or a restart does not hide it. */
+  synchronized void reportIfRunning(Consumer<RequestRecord> listener) {
+    if (!isReported && channel.hasBegunResponse()) {
+      isReported = true;
+      listener.accept(createRecord(RequestRecord.RUNNING, null));
+    }
+  }
+
+  private RequestRecord createRecord(int status, @Nullable Throwable failure) {
+    Exchange current = exchange;
+    return new RequestRecord(
+        route,
+        target,
+        requestId,
+        clientAddress,
+        caller != null ? caller : Authenticator.findRevokedCaller(request),
+        status,
+        System.nanoTime() - startNanos,
+        waits,
+        current == null ? 0 : current.getResponseBody().getSentBytes(),
+        current == null || status == RequestRecord.RUNNING ? null : current.getOutcome(),
+        current == null ? null : current.getReadRecord(),
+        failure);
+  }
+
   private void completeRequest(int status, @Nullable Throwable failure) {
-    RequestRecord record =
-        new RequestRecord(
-            route,
-            request.getHttpURI().getPathQuery(),
-            requestId,
-            request.getConnectionMetaData().getRemoteSocketAddress(),
-            caller,
-            status,
-            System.nanoTime() - startNanos,
-            waits,
-            exchange == null ? 0 : exchange.getResponseBody().getSentBytes(),
-            exchange == null ? null : exchange.getOutcome(),
-            exchange == null ? null : exchange.getReadRecord(),
-            failure);
+    synchronized (this) {
+      isReported = true;
+    }
+    RequestRecord record = createRecord(status, failure);
     try {
       if (status == RequestRecord.ABORTED) {
         callback.failed(new Request.Handler.AbortException(failure));

@@ -157,4 +157,9 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
     Authenticator authenticator = service.authenticator();
     activeCalls.forEachRunningCall(call -> call.abortIfUnauthorized(authenticator));
   }
+
+  /** Passes each response in progress to {@code listener}, unless an earlier call has. */
+  public void reportRunningRequests(Consumer<RequestRecord> listener) {
+    activeCalls.forEachRunningCall(call -> call.reportIfRunning(listener));
+  }
 }

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class Authenticator {
   private static final String BEARER_PREFIX = "Bearer ";
   private static final String HOST_ATTRIBUTE = "dev.piton.host";
+  private static final String REVOKED_ATTRIBUTE = "dev.piton.revoked";
 
   private final TokenVerifier verifier;
   private final String epoch;
@@ -149,6 +150,21 @@ public final class Authenticator {
     }
   }
 
+  /** Returns the sender of a request that was rejected for its revoked token, or null. */
+  static @Nullable Caller findRevokedCaller(Request request) {
+    return (Caller) request.getAttribute(REVOKED_ATTRIBUTE);
+  }
+
+  private Caller verifyToken(Request request, String token) {
+    Caller caller = verifier.verify(token, epoch, timeBounds.get());
+    PitonException revocation = policy.get().findRevocation(caller);
+    if (revocation != null) {
+      request.setAttribute(REVOKED_ATTRIBUTE, caller);
+      throw revocation;
+    }
+    return caller;
+  }
+
   private Caller verifyToken(String token) {
     Caller caller = verifier.verify(token, epoch, timeBounds.get());
     policy.get().checkNotRevoked(caller);
@@ -197,13 +213,13 @@ public final class Authenticator {
     if (authorization != null) {
       String token = GitRequests.findBasicToken(request.getHttpURI().getPath(), authorization);
       if (token != null) {
-        return verifyToken(token);
+        return verifyToken(request, token);
       }
       if (!authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
         throw new PitonException(
             ErrorCode.UNAUTHENTICATED, "the Authorization header is not a Bearer token");
       }
-      return verifyToken(authorization.substring(BEARER_PREFIX.length()).strip());
+      return verifyToken(request, authorization.substring(BEARER_PREFIX.length()).strip());
     }
     if (host != null) {
       return host;

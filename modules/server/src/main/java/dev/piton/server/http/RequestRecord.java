@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param route null if the request was rejected before it was routed
  * @param client the address of the connection's other end
- * @param caller null if the request was not authenticated
+ * @param caller null unless the request had a credential with a valid signature
  * @param status the HTTP status, or {@link #ABORTED}
  * @param outcome what a write did
  * @param read null if the request did not reach its endpoint
@@ -37,17 +37,37 @@ public record RequestRecord(
   /** Stands for a job's command that failed for a cause on the job's side, such as a full disk. */
   public static final int COMMAND_FAILED = 422;
 
+  /** Stands for a response that is still being sent. */
+  public static final int RUNNING = 102;
+
   public @Nullable String subject() {
     return caller == null ? null : caller.subject();
   }
 
   /** The URL of a request that was not understood may hold a misplaced token, so no log has it. */
   public boolean isUnderstood() {
-    return route != null && status != ErrorBody.getStatus(ErrorCode.INVALID_REQUEST);
+    // Only a request that has reached its endpoint has had its parameters checked.
+    return read != null && !isMalformed();
+  }
+
+  private boolean isMalformed() {
+    return route == null || status == ErrorBody.getStatus(ErrorCode.INVALID_REQUEST);
+  }
+
+  /** Returns whether the sender has no valid token. {@code caller} may still name a revoked one. */
+  public boolean isAnonymous() {
+    return caller == null
+        || caller.equals(Caller.ANONYMOUS)
+        || (route == null && status == ErrorBody.getStatus(ErrorCode.UNAUTHENTICATED));
   }
 
   /** Returns the failure's message, unless it may quote such a URL. */
   public @Nullable String findQuotableError() {
-    return failure != null && (isUnderstood() || caller == null) ? failure.getMessage() : null;
+    return failure != null
+            && (!isMalformed()
+                || caller == null
+                || status == ErrorBody.getStatus(ErrorCode.UNAUTHENTICATED))
+        ? failure.getMessage()
+        : null;
   }
 }

@@ -25,6 +25,11 @@ public final class StoreRestorer {
   public interface Source {
     /** Writes a verified checkpoint into the new directory {@code target}, and returns its tip. */
     ChangesetId writeCheckpoint(Path target) throws IOException;
+
+    /** Returns false if the policy may have changed since the checkpoint. */
+    default boolean hasLatestPolicy() {
+      return true;
+    }
   }
 
   private StoreRestorer() {}
@@ -51,9 +56,17 @@ public final class StoreRestorer {
       BackupDirectory backup, BackupManifest manifest, NodeConfig config, boolean isNewEpoch)
       throws IOException {
     restoreStore(
-        target -> {
-          backup.copyCheckpoint(manifest, target);
-          return manifest.changeset();
+        new Source() {
+          @Override
+          public ChangesetId writeCheckpoint(Path target) throws IOException {
+            backup.copyCheckpoint(manifest, target);
+            return manifest.changeset();
+          }
+
+          @Override
+          public boolean hasLatestPolicy() {
+            return false;
+          }
         },
         manifest.epoch(),
         config,
@@ -119,7 +132,8 @@ public final class StoreRestorer {
         Store.restoreCheckpoint(
             checkpoint,
             StoreSettings.getDatabaseDirectory(directory),
-            StoreSettings.createLogOptions(config, directory));
+            StoreSettings.createLogOptions(config, directory),
+            source.hasLatestPolicy());
     if (!tip.changeset().equals(expected)) {
       throw new IOException(
           "the restored changeset=%s differs from the backup's changeset=%s"

@@ -29,10 +29,6 @@ final class RestoredPolicy {
     // The restored tip may precede the removal of a redacted file.
     return policy.equals(replayed) || policy.redactions().isEmpty()
         ? policy
-        : new Policy(
-            policy.version(),
-            policy.revocations(),
-            policy.rules(),
-            policy.redactions().withCleanSequence(Long.MAX_VALUE));
+        : policy.withCleanSequence(Long.MAX_VALUE);
   }
 }

@@ -132,7 +132,10 @@ final class LandPreparer {
             objects,
             file -> {
               caller.checkCanLand(file.path());
-              rules.checkFile(file, List.of());
+              // A squash lands only its net change, which the resolver checks.
+              if (request.squashMessage() == null) {
+                rules.checkFile(file, List.of());
+              }
             });
     for (Header header : stack.drafts()) {
       // Any other subject, and a squash, find a land-only draft unlisted.

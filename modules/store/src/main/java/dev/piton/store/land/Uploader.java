@@ -2,6 +2,7 @@ package dev.piton.store.land;
 
 import dev.piton.api.Caller;
 import dev.piton.api.Deadline;
+import dev.piton.api.Redactions;
 import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
 import dev.piton.model.BlobWriter;
@@ -83,6 +84,11 @@ public final class Uploader {
     if (!blob.id().equals(id)) {
       throw PitonException.invalidRequest(
           "the content hashes to " + blob.id() + ", not to id=" + id);
+    }
+    Redactions redactions = logClient.getFence().getWritePolicy().redactions();
+    if (blob.manifest() != null && !redactions.isRedacted(blob.manifest())) {
+      // The redaction of a large blob that was absent covers neither its manifest nor its chunks.
+      redactions.checkObject(id);
     }
     staging.commitAll();
     return blob;

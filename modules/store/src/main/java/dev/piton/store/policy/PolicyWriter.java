@@ -9,6 +9,7 @@ import dev.piton.api.Policy;
 import dev.piton.api.ServiceMethod;
 import dev.piton.api.ServiceRegistry;
 import dev.piton.api.TrustRule;
+import dev.piton.api.TrustRules;
 import dev.piton.api.policy.PolicyChange;
 import dev.piton.api.policy.PolicyService;
 import dev.piton.model.Digest;
@@ -158,9 +159,10 @@ public final class PolicyWriter {
                           change == null ? null : Instant.ofEpochMilli(change.timeMillis()));
               isRuleAbsent.set(
                   operation.method().equals(PolicyService.REMOVE_RULE)
-                      && next.rules().equals(old.rules()));
+                      && next.rules().equals(old.rules())
+                      && next.unconfirmedRules().equals(old.unconfirmedRules()));
               return next.withLogEntry(
-                  old, change == null ? PolicyChange.createId() : change.changeId(), targetHash);
+                  change == null ? PolicyChange.createId() : change.changeId(), targetHash);
             });
     LOG.info(
         "subject={} has called method={} for policy_version={}: {}",
@@ -177,10 +179,13 @@ public final class PolicyWriter {
     return policy;
   }
 
-  private static Policy addRule(Policy old, TrustRule rule) {
+  private Policy addRule(Policy old, TrustRule rule) {
     rule.checkIsValid();
     Policy next = old.withRule(rule);
     Limits.checkLimit("rule count", next.rules().size(), Policy.MAX_RULE_COUNT);
+    if (TrustRules.needsReferences(next.rules())) {
+      logClient.requireClusterVersion(ClusterVersion.V8, "a policy with such large key sets");
+    }
     return next;
   }
 
@@ -205,8 +210,8 @@ public final class PolicyWriter {
       if (next.version() == old.version()) {
         return old;
       }
+      next.checkSizes(old);
       byte[] encoded = Policy.CODEC.encode(next);
-      Limits.checkLimit("policy size_bytes", encoded.length, Policy.MAX_ENCODED_BYTES);
       logClient.getFence().announcePolicy(next);
       // An admin may revoke the token of this request.
       outcome =

@@ -6,6 +6,7 @@ import dev.piton.api.Deadline;
 import dev.piton.api.Policy;
 import dev.piton.api.Redactions;
 import dev.piton.model.BlobId;
+import dev.piton.model.Digest;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.Manifest;
 import dev.piton.model.ManifestId;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** Computes the changes of the redactions, on the leader. Thread-safe. */
 final class Redactor {
   private static final Duration SCAN_WAIT = Duration.ofSeconds(2);
+  private static final BlobId EMPTY_BLOB = new BlobId(Digest.compute(new byte[0]));
 
   private final Storage storage;
   private final LogClient logClient;
@@ -46,13 +48,15 @@ final class Redactor {
    * delays no other change.
    */
   boolean prepareRedaction(Policy old, List<BlobId> ids) {
-    return awaitScan(resolveRedactions(old, ids)).isPresent();
+    return awaitScan(resolveRedactions(old, ids).subtract(old.redactions())).isPresent();
   }
 
   Policy redactBlobs(Policy old, List<BlobId> ids) {
     Redactions next = resolveRedactions(old, ids);
+    // After a restore, the tip may have a blob that is already redacted.
+    Redactions added = next.subtract(old.redactions());
     long scannedSequence =
-        awaitScan(next)
+        awaitScan(added)
             .orElseThrow(
                 () -> PitonException.overloaded("the scan of main's tip is still running"));
     dropScan();
@@ -64,7 +68,7 @@ final class Redactor {
     ObjectTable objects = storage.getObjects();
     try {
       // Git could not even fetch the tip alone.
-      next.checkMessage(
+      added.checkMessage(
           objects
               .readChangeset(storage.getMain().readChangesetId(tipSequence))
               .description()
@@ -75,16 +79,25 @@ final class Redactor {
             .files()
             .iterateFiles(objects::readObject)
             .forEachRemaining(
-                file -> next.checkChunks(file.path(), file.value(), objects::readObject));
+                file -> added.checkChunks(file.path(), file.value(), objects::readObject));
       }
     } catch (PitonException e) {
       throw translateFailure(e);
     }
-    return old.withRedactions(next.withCleanSequence(tipSequence));
+    return old.withRedactions(
+        next.withCleanSequence(
+            Math.max(
+                tipSequence,
+                old.redactions().isEmpty() ? 0 : old.redactions().getCleanSequence())));
   }
 
   private Redactions resolveRedactions(Policy old, List<BlobId> ids) {
-    ids.forEach(storage.getObjects()::findBlob);
+    if (ids.contains(EMPTY_BLOB)) {
+      throw PitonException.invalidRequest(
+          "blob="
+              + EMPTY_BLOB
+              + " is the empty file; a command that computed this id has probably failed");
+    }
     Set<BlobId> blobs = new HashSet<>(old.redactions().getBlobIds());
     blobs.addAll(ids);
     return resolveObjects(blobs, old.redactions().getCleanSequence());

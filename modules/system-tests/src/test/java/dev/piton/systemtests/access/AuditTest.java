@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piton.systemtests.harness.HttpApi;
 import dev.piton.systemtests.harness.Polling;
+import dev.piton.systemtests.harness.RunningCommand;
 import dev.piton.systemtests.harness.TestCluster;
 import dev.piton.systemtests.harness.TestCommand;
 import dev.piton.systemtests.harness.TestNode;
@@ -91,5 +92,58 @@ class AuditTest {
     for (TestNode node : AccessChecks.listNodes(CLUSTER)) {
       assertThat(readLog(node)).doesNotContain(token, "file-content", "node:");
     }
+  }
+
+  @Test
+  void targetsAndRunningResponsesAreLoggedAndAMisplacedTokenIsNot() throws IOException {
+    TestNode host = CLUSTER.getFirstHost();
+    CLUSTER.getApi().landFiles("Add", Map.of("targets/file", "text"));
+    CLUSTER.createCommand("branch", "audited-branch").runSuccessfully();
+    waitForLine(host, "refs.create", "audited-branch");
+    CLUSTER
+        .getApi()
+        .postJson(
+            "/v1/land",
+            Map.of(
+                "base",
+                CLUSTER.getApi().readTip(),
+                "branch",
+                "audited-branch",
+                "idempotency_key",
+                "branch",
+                "author",
+                HttpApi.AUTHOR,
+                "message",
+                "Fix",
+                "files",
+                List.of(Map.of("path", "targets/fix", "content", "text"))));
+    waitForLine(host, "branch=audited-branch", "targets/fix");
+
+    JsonNode issued = AccessChecks.issueToken(CLUSTER, "departed");
+    String token = issued.get("token").asString();
+    try (RunningCommand _ =
+        TestCommand.of(
+                "curl", "-sN", "-H", "Authorization: Bearer " + token, host.url() + "/v1/watch")
+            .start()) {
+      waitForLine(host, "\"subject\":\"departed\"", "/v1/watch", "\"outcome\":\"running\"");
+    }
+    TestCommand.of(
+            "curl",
+            "-s",
+            "-H",
+            "Authorization: Bearer " + token,
+            "-H",
+            "Content-Length: 100000000",
+            "-d",
+            "{}",
+            host.url() + "/v1/land?access_token=" + token)
+        .run();
+    waitForLine(host, "\"subject\":\"departed\"", "\"status\":413");
+    AccessChecks.changePolicy(CLUSTER, "revoke", "--subject", "departed");
+    waitForLine(host, "policy.revoke-subject", "subject=departed");
+    AccessChecks.readStatus(host, token, "/v1/main");
+    waitForLine(host, "\"token_id\":" + issued.get("token_id"), "\"status\":401");
+
+    assertThat(readLog(host)).doesNotContain(token);
   }
 }

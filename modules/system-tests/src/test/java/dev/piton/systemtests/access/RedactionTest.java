@@ -343,11 +343,15 @@ class RedactionTest {
             .asString();
     assertThat(
             CLUSTER
-                .createCommand("redact", hashText(text), hashText("absent"))
+                .createCommand("redact", hashText(text), hashText(""))
                 .run()
                 .assertExitCode(1)
                 .stderr())
+        .contains("is the empty file");
+    assertThat(CLUSTER.createCommand("redact", hashText("absent")).runSuccessfully().stderr())
         .contains("does not exist");
+    assertRedacted(sendChange("/v1/land", Map.of("path", "absent", "content", "absent")));
+    AccessChecks.changePolicy(CLUSTER, "unredact", hashText("absent"));
     assertThat(
             CLUSTER
                 .createCommand("redact", hashText(text))

@@ -19,7 +19,9 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -198,10 +200,17 @@ class TokenExchangeTest {
     addRule("gitlab", "--claim", "project_id=20", "runner_id=1", "groups_direct=b");
     RSAKey otherKey = TestIssuer.generateKey();
     long startNanos = System.nanoTime();
-    for (int index = 0; index < 20; index++) {
-      assertRefusal(
-          issuer.issueToken(GITLAB_CLAIMS, otherKey, "key-" + index), "no valid signature");
-    }
+    // Each refusal waits for a download that begins after its request.
+    IntStream.range(0, 20)
+        .mapToObj(index ->
+            CompletableFuture.runAsync(
+                () ->
+                    assertRefusal(
+                        issuer.issueToken(GITLAB_CLAIMS, otherKey, "key-" + index),
+                        "no valid signature"),
+                Thread::startVirtualThread))
+        .toList()
+        .forEach(CompletableFuture::join);
     // Two requests for each download, and at most one download in 5 s.
     assertThat((long) issuer.getRequestCount())
         .isLessThanOrEqualTo(
@@ -276,5 +285,27 @@ class TokenExchangeTest {
                         .assertExitCode(1)
                         .stderr())
                 .contains(expected));
+  }
+
+  @Test
+  void narrowRuleWithOutdatedKeysDoesNotYieldToAWiderOne() throws IOException {
+    addRule(
+        "narrow",
+        "--claim",
+        "repository_id=74",
+        "ref=refs/heads/main",
+        "--jwks-file",
+        Files.writeString(CLUSTER.allocatePath(), issuer.formatKeys()));
+    issuer.rotateKey();
+    addRule(
+        "wide",
+        "--claim",
+        "repository_id=74",
+        "--land",
+        ".",
+        "--jwks-file",
+        Files.writeString(CLUSTER.allocatePath(), issuer.formatKeys()));
+
+    assertRefusal(issuer.issueToken(GITHUB_CLAIMS), "no valid signature");
   }
 }
