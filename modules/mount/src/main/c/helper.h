@@ -12,7 +12,7 @@
 
 enum { PROTOCOL_VERSION = 1, MAX_LAYER_COUNT = 5, LAYER_NAME_BYTES = 160, MAX_DATA_BYTES = 32 << 10, BOOT_ID_BYTES = 37 };
 
-enum request_type { REQUEST_SERVE = 1, REQUEST_MOUNT, REQUEST_UNMOUNT, REQUEST_READ_AHEAD };
+enum request_type { REQUEST_SERVE = 1, REQUEST_MOUNT, REQUEST_UNMOUNT, REQUEST_READ_AHEAD, REQUEST_REVOKE };
 
 /* The first message of a connection. A mount or an unmount carries the job's connection to the host. */
 struct request {
@@ -21,11 +21,11 @@ struct request {
   uint32_t data_size;
   /* Names in the root of the shared mount, from the top layer down. An unused one is empty. */
   char layers[MAX_LAYER_COUNT][LAYER_NAME_BYTES];
-  /* The content of .piton/state, or the paths to read ahead, each with a NUL. The message ends with it. */
+  /* The content of .piton/state, the paths to read ahead, each with a NUL, or the watch to revoke. The message ends with it. */
   char data[MAX_DATA_BYTES];
 };
 
-/* A reply is one of these bytes, and then a message for the job's user. */
+/* A reply is one of these bytes, and then a message for the job's user. That of a new mount is its watch. */
 enum reply_code {
   REPLY_SUCCESS,
   REPLY_REFUSED,
@@ -44,6 +44,7 @@ struct job {
 
 /* main.c */
 extern int shared_mount, unmount_events, proc_directory;
+extern uid_t host_user_id;
 extern char boot_id[BOOT_ID_BYTES];
 void send_reply(int connection, enum reply_code code, const char *message);
 
@@ -59,6 +60,13 @@ int get_user_namespace(uid_t user_id, gid_t group_id);
 _Noreturn void mount_overlay(int connection, const struct request *request, const struct job *job);
 _Noreturn void unmount_overlay(int connection, const struct job *job);
 _Noreturn void read_ahead(int connection, const struct request *request);
+
+/* revoke.c: `group` is a fanotify group for permission events. */
+bool prepare_revocations(void);
+bool create_owner_record(int storage, int job_directory, int watch, dev_t device, uid_t host_user);
+void remove_owner_record(int watch);
+_Noreturn void revoke_mount(int connection, const struct request *request, int group);
+_Noreturn void answer_opens(int group);
 
 /* readahead.c */
 void read_paths(int root, const char *paths, size_t size);

@@ -17,6 +17,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/fanotify.h>
 #include <sys/file.h>
 #include <sys/inotify.h>
 #include <sys/mman.h>
@@ -44,14 +45,16 @@ enum {
 };
 
 int shared_mount, unmount_events, proc_directory;
+uid_t host_user_id;
 char boot_id[BOOT_ID_BYTES];
 
 static int device, node_table, listener, host_connection = -1;
-static uid_t host_user_id;
+/* Absent until the first revocation. */
+static int open_events = -1;
 static time_t last_heartbeat;
 static bool has_seen_host, has_trash = true;
 /* Zero while there is none. */
-static pid_t failure_process, removal_process;
+static pid_t failure_process, removal_process, open_process;
 static int worker_count;
 
 static int check_setup(int result, const char *action) {
@@ -201,6 +204,17 @@ static void start_job_worker(int connection, const struct request *request, int 
   close(job.process);
 }
 
+static void start_revocation(int connection, const struct request *request) {
+  if (open_events < 0) {
+    open_events = fanotify_init(FAN_CLASS_CONTENT | FAN_CLOEXEC | FAN_UNLIMITED_QUEUE, O_RDONLY | O_LARGEFILE | O_NONBLOCK | O_CLOEXEC);
+  }
+  if (open_events < 0) {
+    send_reply(connection, REPLY_UNSUPPORTED, "the mount helper cannot use fanotify's permission events");
+  } else if (start_worker() == 0) {
+    revoke_mount(connection, request, open_events);
+  }
+}
+
 static void serve_connection(int connection) {
   struct ucred peer;
   if (!read_peer_option(connection, SO_PEERCRED, &peer, sizeof peer) || (peer.uid != host_user_id && peer.uid != 0)) return;
@@ -214,12 +228,14 @@ static void serve_connection(int connection) {
   int job_connection = -1;
   if (control.header.cmsg_type == SCM_RIGHTS) memcpy(&job_connection, CMSG_DATA(&control.header), sizeof(int));
   if (size < (ssize_t)offsetof(struct request, data) || (size_t)size != offsetof(struct request, data) + request.data_size ||
-      request.version != PROTOCOL_VERSION || request.type < REQUEST_SERVE || request.type > REQUEST_READ_AHEAD) {
+      request.version != PROTOCOL_VERSION || request.type < REQUEST_SERVE || request.type > REQUEST_REVOKE) {
     send_reply(connection, REPLY_UNSUPPORTED, "the mount helper is of another version; restart it");
   } else if (request.type == REQUEST_SERVE) {
     attach_host(connection);
   } else if (request.type == REQUEST_READ_AHEAD) {
     if (start_worker() == 0) read_ahead(connection, &request);
+  } else if (request.type == REQUEST_REVOKE) {
+    start_revocation(connection, &request);
   } else {
     start_job_worker(connection, &request, job_connection);
   }
@@ -234,6 +250,7 @@ static void read_unmount_events(void) {
     if (!(event.mask & IN_UNMOUNT)) continue;
     format_job_path(path, event.wd);
     release_job(path);
+    remove_owner_record(event.wd);
     has_trash = true;
   }
 }
@@ -244,6 +261,8 @@ static void reap_children(void) {
   for (pid_t child; (child = waitpid(-1, &status, WNOHANG)) > 0;) {
     if (child == removal_process) {
       removal_process = 0;
+    } else if (child == open_process) {
+      open_process = 0;
     } else if (child == failure_process) {
       failure_process = 0;
     } else {
@@ -271,6 +290,10 @@ static void start_due_children(void) {
       _exit(0);
     }
     has_trash = removal_process < 0;
+  }
+  if (open_events >= 0 && open_process <= 0) {
+    open_process = start_child();
+    if (open_process == 0) answer_opens(open_events);
   }
   if (has_seen_host && failure_process <= 0 && now - last_heartbeat >= HOST_TIMEOUT_SECONDS) {
     failure_process = start_child();
@@ -328,7 +351,7 @@ int main(int argument_count, char **arguments) {
   check_setup((int)read(boot_file, boot_id, sizeof boot_id - 1), "read the boot id");
   enter_storage(arguments[argument_count - 1]);
   isolate_mounts();
-  check_setup(prepare_storage() ? 0 : -1, "create its directories");
+  check_setup(prepare_storage() && prepare_revocations() ? 0 : -1, "create its directories");
   shared_mount = check_setup(create_shared_mount(device), "mount FUSE");
   node_table = check_setup(memfd_create("piton-nodes", MFD_CLOEXEC), "create the node table");
   unmount_events = check_setup(inotify_init1(IN_CLOEXEC | IN_NONBLOCK), "use inotify");

@@ -244,13 +244,17 @@ void mount_overlay(int connection, const struct request *request, const struct j
   attach_sync_view(overlay, files.metadata);
   int storage = check_call(open(".", O_PATH | O_CLOEXEC), "open its directory");
   int watch = watch_directory(overlay);
+  check_call(fstat(overlay, &status), "read the overlay's status");
+  check_call(create_owner_record(storage, files.directory, watch, status.st_dev, host_user_id) ? 0 : -1, "record the mount's owner");
+  char watch_text[16];
+  snprintf(watch_text, sizeof watch_text, "%d", watch);
   /* Saved files stay in saved/ until they are attached, and no timeout separates those two steps. */
   if (!is_resumed) register_job(storage, &files, &record, watch);
   enter_namespace(job);
   if (is_resumed) alarm(0);
   check_call(move_mount(overlay, "", directory, "", MOVE_MOUNT_F_EMPTY_PATH | MOVE_MOUNT_T_EMPTY_PATH), "attach the overlay");
   if (is_resumed) register_job(storage, &files, &record, watch);
-  exit_with_reply(is_resumed ? REPLY_RESUMED : REPLY_SUCCESS, "");
+  exit_with_reply(is_resumed ? REPLY_RESUMED : REPLY_SUCCESS, watch_text);
 }
 
 void unmount_overlay(int connection, const struct job *job) {

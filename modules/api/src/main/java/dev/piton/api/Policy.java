@@ -180,6 +180,7 @@ public record Policy(
         rules.stream()
             .filter(rule ->
                 !isLater
+                    || log.hasDiverged(other.log, rule.version())
                     || other.unconfirmedRules.contains(rule)
                     || !other.hasDroppedRule(
                         new TokenInfo.RuleVersion(rule.name(), rule.version())))

@@ -40,6 +40,16 @@ public record PolicyLog(List<Entry> entries) {
             .count();
   }
 
+  /** Returns whether the two logs prove that their histories had parted by {@code version}. */
+  boolean hasDiverged(PolicyLog other, long version) {
+    return entries.stream()
+        .filter(entry -> entry.version <= version)
+        .anyMatch(entry ->
+            other.entries.stream()
+                .anyMatch(
+                    each -> each.version == entry.version && each.changeId != entry.changeId));
+  }
+
   PolicyLog addEntry(Entry entry) {
     return new PolicyLog(
         Stream.concat(

@@ -6,6 +6,7 @@ import dev.piton.model.Decoder;
 import dev.piton.model.Encoder;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.Manifest;
+import dev.piton.model.ManifestId;
 import dev.piton.model.ObjectFrames;
 import dev.piton.model.ObjectId;
 import dev.piton.model.PitonException;
@@ -47,7 +48,7 @@ public final class Redactions {
 
   /**
    * @param objectsByBlob has, for a large blob, its manifest and the chunks that no readable blob
-   *     shares
+   *     shares; and the same for the merged blobs of its conflicts, with their ids
    * @param cleanSequence no changeset of main from this one on has a redacted file
    */
   public Redactions(Map<BlobId, List<ObjectId>> objectsByBlob, long cleanSequence) {
@@ -143,6 +144,17 @@ public final class Redactions {
         }
       }
     }
+  }
+
+  /**
+   * Returns whether {@code object} is the manifest of a readable blob with a redacted one's chunk.
+   */
+  public boolean sharesChunk(StoredObject object) {
+    if (isEmpty() || !(object.id() instanceof ManifestId) || isRedacted(object.id())) {
+      return false;
+    }
+    return Manifest.decode(object).chunks().stream()
+        .anyMatch(chunk -> isRedacted(chunk) && !objectsByBlob.containsKey(chunk));
   }
 
   /** A long message is a blob, so it may be redacted too. */

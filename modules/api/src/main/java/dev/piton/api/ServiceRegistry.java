@@ -7,6 +7,8 @@ import java.util.function.BiFunction;
 
 /** The {@link ServiceMethod}s that one node handles itself. Thread-safe. */
 public final class ServiceRegistry {
+  static final String UNKNOWN_METHOD_MESSAGE = "the stores must be upgraded: they lack method=";
+
   private record Entry<Q, A>(ServiceMethod<Q, A> method, BiFunction<Caller, Q, A> handler) {
     byte[] handleCall(Caller caller, ServiceCall call) {
       // The kind decided the token check and the routing, and a client chooses it.
@@ -39,8 +41,7 @@ public final class ServiceRegistry {
     Entry<?, ?> entry = entriesByName.get(call.name());
     if (entry == null) {
       throw PitonException.unavailable(
-          "the stores must be upgraded: they lack method="
-              + PitonException.quoteValue(call.name()));
+          UNKNOWN_METHOD_MESSAGE + PitonException.quoteValue(call.name()));
     }
     return entry.handleCall(caller, call);
   }

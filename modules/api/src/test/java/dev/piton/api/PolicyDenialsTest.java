@@ -37,4 +37,13 @@ class PolicyDenialsTest {
 
     assertThat(own.withDenialsOf(trial, true)).isEqualTo(own);
   }
+
+  @Test
+  void keepsARuleWhoseVersionATrialRestoreUsedForAnotherChange() {
+    Policy fork = Policy.EMPTY.withRule(createRule("removed")).withLogEntry(1, 0);
+    Policy trial = fork.withoutRule("removed").withLogEntry(2, 0);
+    Policy own = fork.withRule(createRule("new")).withLogEntry(3, 0);
+
+    assertThat(listRuleNames(own.withDenialsOf(trial, true))).containsExactly("new");
+  }
 }

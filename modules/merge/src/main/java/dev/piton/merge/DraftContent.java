@@ -3,6 +3,7 @@ package dev.piton.merge;
 import dev.piton.api.BlobUploads;
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
+import dev.piton.api.MergeSources;
 import dev.piton.api.Repository;
 import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
@@ -16,6 +17,7 @@ import dev.piton.model.TreeValue;
 import dev.piton.query.read.BlobPrefetcher;
 import java.io.ByteArrayInputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -28,6 +30,7 @@ final class DraftContent implements MergeContent {
   private final Repository repository;
   private final Caller caller;
   private final List<StoredObject> batch = new ArrayList<>();
+  private final List<MergeSources> unrecordedMerges = new ArrayList<>();
   private long batchBytes;
 
   DraftContent(Repository repository, Caller caller) {
@@ -44,6 +47,7 @@ final class DraftContent implements MergeContent {
   @Override
   public BlobRef storeContent(byte[] content) {
     if (content.length > Limits.MAX_OBJECT_BYTES) {
+      recordMerges();
       return BlobUploads.putBlob(
           repository,
           caller,
@@ -58,6 +62,28 @@ final class DraftContent implements MergeContent {
     return blob;
   }
 
+  @Override
+  public BlobRef storeConflict(byte[] content, FileMerge inputs) {
+    List<BlobId> sources = new ArrayList<>();
+    for (TreeValue value : Arrays.asList(inputs.base(), inputs.ours(), inputs.theirs())) {
+      if (value instanceof TreeValue.File file) {
+        sources.add(file.blob().id());
+      }
+    }
+    unrecordedMerges.add(new MergeSources(new BlobId(Digest.compute(content)), sources));
+    if (unrecordedMerges.size() == MergeSources.MAX_BATCH_COUNT) {
+      recordMerges();
+    }
+    return storeContent(content);
+  }
+
+  private void recordMerges() {
+    if (!unrecordedMerges.isEmpty()) {
+      MergeSources.recordMerges(repository, caller, List.copyOf(unrecordedMerges));
+      unrecordedMerges.clear();
+    }
+  }
+
   /** Returns a draft that is not listed, and has the content that was stored so far. */
   ChangesetId stageDraft(Change change) {
     flushBatch();
@@ -65,6 +91,7 @@ final class DraftContent implements MergeContent {
   }
 
   void flushBatch() {
+    recordMerges();
     if (!batch.isEmpty()) {
       repository.putObjects(caller, List.copyOf(batch));
       batch.clear();

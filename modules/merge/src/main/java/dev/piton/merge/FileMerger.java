@@ -113,7 +113,10 @@ final class FileMerger {
       conflict = base == null ? ConflictReason.ADD_ADD : ConflictReason.CONTENT;
       text = ConflictMarkers.mergeWithMarkers(baseText, theirText, ourText);
     }
-    return new MergedFile(
-        merge, new TreeValue.File(mode, content.storeContent(requireNonNull(text))), conflict);
+    BlobRef blob =
+        conflict == null
+            ? content.storeContent(requireNonNull(text))
+            : content.storeConflict(requireNonNull(text), merge);
+    return new MergedFile(merge, new TreeValue.File(mode, blob), conflict);
   }
 }

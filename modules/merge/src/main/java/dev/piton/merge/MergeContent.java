@@ -13,4 +13,9 @@ public interface MergeContent {
 
   /** Keeps merged content for the consumer of the result. */
   BlobRef storeContent(byte[] content);
+
+  /** As {@link #storeContent}, for the result of a conflict, whose id the sender learns. */
+  default BlobRef storeConflict(byte[] content, FileMerge inputs) {
+    return storeContent(content);
+  }
 }

@@ -23,6 +23,7 @@ final class HelperConnection implements AutoCloseable {
   static final int MOUNT = 2;
   static final int UNMOUNT = 3;
   static final int READ_AHEAD = 4;
+  static final int REVOKE = 5;
   static final int MAX_DATA_BYTES = 32 << 10;
   static final int NO_DESCRIPTOR = -1;
 
@@ -53,7 +54,10 @@ final class HelperConnection implements AutoCloseable {
   private static final int CMSGHDR_BYTES = 16;
   private static final int CONTROL_BYTES = CMSGHDR_BYTES + 2 * Integer.BYTES;
 
-  record Reply(boolean isResumed, List<Integer> descriptors) {}
+  /**
+   * @param mountName that of a new mount's owner record; empty from a helper of release 0.7.0
+   */
+  record Reply(boolean isResumed, List<Integer> descriptors, String mountName) {}
 
   private final int socket;
 
@@ -142,7 +146,7 @@ final class HelperConnection implements AutoCloseable {
     for (long offset = CMSGHDR_BYTES; offset < control.get(JAVA_LONG, 0); offset += Integer.BYTES) {
       descriptors.add(control.get(JAVA_INT, offset));
     }
-    return new Reply(code == REPLY_RESUMED, descriptors);
+    return new Reply(code == REPLY_RESUMED, descriptors, reply.getString(1));
   }
 
   void sendHeartbeat() throws IOException {

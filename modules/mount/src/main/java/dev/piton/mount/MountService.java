@@ -3,6 +3,7 @@ package dev.piton.mount;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.api.Caller;
 import dev.piton.api.Deadline;
 import dev.piton.api.JobScheduler;
 import dev.piton.api.ObjectSource;
@@ -24,6 +25,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,6 +48,7 @@ public final class MountService {
   private final Path dataDirectory;
   private final Path helperProgram;
   private final Path helperSocket;
+  private final MountOwners owners;
   private final MountCounters counters =
       new MountCounters(new LongAdder(), new LongAdder(), new LongAdder());
 
@@ -68,6 +71,12 @@ public final class MountService {
     this.dataDirectory = dataDirectory.toAbsolutePath();
     this.helperProgram = helperProgram;
     this.helperSocket = Path.of(this.dataDirectory + ".mounts", "socket");
+    this.owners = new MountOwners(helperSocket, () -> getSource().files().getPolicy());
+  }
+
+  /** {@code source} returns the ids of the signing keys that this host knows to be revoked. */
+  public void setRevokedKeyIds(Supplier<List<String>> source) {
+    owners.setRevokedKeyIds(source);
   }
 
   /** Serves from {@code objects} from now on, beginning with the mounts of an earlier process. */
@@ -82,7 +91,8 @@ public final class MountService {
 
   /**
    * Mounts {@code changeset} on the directory that the peer of {@code job} offers, and starts to
-   * fetch {@code expectedValues}. {@code workspaceState} becomes {@code .piton/state}.
+   * fetch {@code expectedValues}. {@code workspaceState} becomes {@code .piton/state}. Its reads
+   * end if the token of {@link Caller#CURRENT} is revoked.
    *
    * @return false if what that directory held before a reboot is mounted instead
    */
@@ -96,6 +106,7 @@ public final class MountService {
     List<View> layers = planner.planLayers(changeset, maxDistance);
     getSource().prefetcher().startDifferenceFetch(changeset, maxDistance);
     HelperConnection.Reply reply = callHelper(HelperConnection.MOUNT, job, layers, workspaceState);
+    owners.recordOwner(reply.mountName(), Caller.CURRENT.orElse(Caller.SELF));
     JobScheduler.Job readers =
         jobs.beginJob(SocketDescriptors.findPeerProcess(job), expectedValues.values());
     FuseSession current = session;
@@ -234,6 +245,7 @@ public final class MountService {
     session = newSession;
     executor.execute(() -> sendHeartbeats(connection, newSession));
     executor.execute(() -> enforceRedactions(newSession));
+    executor.execute(() -> owners.enforceRevocations(() -> newSession.equals(session)));
     LOG.info("serving mounts, with node_count={}", nodes.getNodeCount());
   }
 

@@ -159,7 +159,7 @@ record TokenKeys(List<ECKey> keys, List<String> revokedIds) {
         throw createRejection("the token lacks a subject or an expiry");
       }
       return new VerifiedToken(
-          new Caller(claims.getSubject(), readScope(claims), token, null, readInfo(claims)),
+          new Caller(claims.getSubject(), readScope(claims), token, null, readInfo(claims, key)),
           claims.getExpirationTime().toInstant(),
           key,
           claims.getStringClaim(EPOCH_CLAIM));
@@ -168,7 +168,7 @@ record TokenKeys(List<ECKey> keys, List<String> revokedIds) {
     }
   }
 
-  private static TokenInfo readInfo(JWTClaimsSet claims) throws ParseException {
+  private static TokenInfo readInfo(JWTClaimsSet claims, ECKey key) throws ParseException {
     String rule = claims.getStringClaim(RULE_CLAIM);
     return new TokenInfo(
         claims.getJWTID(),
@@ -177,7 +177,8 @@ record TokenKeys(List<ECKey> keys, List<String> revokedIds) {
         rule == null
             ? null
             : new TokenInfo.RuleVersion(
-                rule, requireNonNullElse(claims.getLongClaim(RULE_VERSION_CLAIM), 0L)));
+                rule, requireNonNullElse(claims.getLongClaim(RULE_VERSION_CLAIM), 0L)),
+        rule == null ? key.getKeyID() : null);
   }
 
   private static Scope readScope(JWTClaimsSet claims) throws ParseException {

@@ -72,6 +72,7 @@ public final class Node {
     this.transport = transport;
     tokenKeys = new NodeTokenKeys(config);
     transport.setRevocationTracker(tokenKeys);
+    this.hostRoutes.useRevokedKeyIds(tokenKeys.getVerifier()::readRevokedKeyIds);
   }
 
   /**

@@ -149,7 +149,9 @@ final class ReplicatedStore implements Store {
               logClient.awaitReadIndex();
               return storage.getObjects().findChangesetIds(prefix.digits());
             });
-    new PolicyWriter(storage, logClient).addHandlers(services.getRegistry());
+    PolicyWriter policyWriter = new PolicyWriter(storage, logClient);
+    policyWriter.addHandlers(services.getRegistry());
+    uploader.setChunkRelease(policyWriter::releaseSharedChunks);
     PolicyService.addFollowerHandlers(services.getRegistry(), machine.getPolicies());
     RefReads.addHandlers(services.getRegistry(), storage.getRefs(), logClient);
 

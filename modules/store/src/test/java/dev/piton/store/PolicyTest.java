@@ -7,26 +7,33 @@ import static dev.piton.store.Lands.createChange;
 import static dev.piton.store.Lands.landOnTip;
 import static dev.piton.testing.Conditions.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import dev.piton.api.Blobs;
 import dev.piton.api.Caller;
 import dev.piton.api.DraftQuery;
 import dev.piton.api.DraftState;
 import dev.piton.api.FileEdit;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
+import dev.piton.api.MergeSources;
 import dev.piton.api.Policy;
 import dev.piton.api.Revision;
 import dev.piton.api.Scope;
 import dev.piton.api.TokenInfo;
 import dev.piton.api.Want;
+import dev.piton.api.policy.PolicyChange;
 import dev.piton.api.policy.PolicyService;
+import dev.piton.api.query.ConflictException;
 import dev.piton.merge.DraftRewriter;
 import dev.piton.model.BlobId;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Digest;
 import dev.piton.model.ErrorCode;
+import dev.piton.model.Manifest;
 import dev.piton.model.ObjectId;
 import dev.piton.model.PathSelection;
 import dev.piton.model.PitonException;
@@ -222,5 +229,52 @@ class PolicyTest extends ClusterTestBase {
         new DraftRewriter(store).rebaseDraft(ADMIN, draft, new Revision.Id(onto), List.of());
 
     assertThat(Lands.diffWithParent(store, rebased)).isEqualTo(Lands.toPaths("new"));
+  }
+
+  @Test
+  void redactionCoversTheMergedBlobOfAConflictAndNoBlobThatASenderNames() {
+    ChangesetId base = landOnTip(store, writeText("env", "1\n"), writeText("readme", "public"));
+    waitUntil(() -> PolicyChange.READ_BASE.call(store, ADMIN, true).supportsApply());
+    ChangesetId draft = store.createDraft(ADMIN, createChange(base, writeText("env", "2\n")));
+    ChangesetId leak = landOnTip(store, writeText("env", "secret\n"));
+    ConflictException conflict =
+        catchThrowableOfType(
+            ConflictException.class,
+            () ->
+                new DraftRewriter(store)
+                    .rebaseDraft(ADMIN, draft, new Revision.Id(leak), List.of()));
+    BlobId merged = BlobId.parse(requireNonNull(conflict.getConflicts().getFirst().merged()));
+    BlobId readme = new BlobId(Digest.compute("public".getBytes(UTF_8)));
+    MergeSources.RECORD.call(
+        store,
+        writer,
+        List.of(
+            new MergeSources(
+                readme, List.of(new BlobId(Digest.compute("secret\n".getBytes(UTF_8)))))));
+    landOnTip(store, writeText("env", "3\n"));
+    assertThat(new String(store.readContent(merged), UTF_8)).contains("secret");
+
+    redactTexts("secret\n");
+
+    assertFailsWith(ErrorCode.REDACTED, () -> store.readObject(merged));
+    assertThat(store.readContent(readme)).isEqualTo("public".getBytes(UTF_8));
+  }
+
+  @Test
+  void cleanedVersionOfARedactedLargeFileLandsAndLeavesTheOtherChunksRedacted() {
+    String secretChunk = "s".repeat(Manifest.CHUNK_BYTES);
+    String remainder = "r".repeat(Manifest.CHUNK_BYTES) + "end";
+    landOnTip(store, writeText("large", secretChunk + remainder));
+    landOnTip(store, FileEdit.deleteFile("large"));
+    redactTexts(secretChunk + remainder);
+    String cleaned = "c".repeat(Manifest.CHUNK_BYTES) + remainder;
+
+    landOnTip(store, writeText("large", cleaned));
+
+    assertThat(Blobs.readBytes(store, Lands.readFileAtMain(store, "large").blob()))
+        .isEqualTo(cleaned.getBytes(UTF_8));
+    assertFailsWith(
+        ErrorCode.REDACTED,
+        () -> store.readObject(new BlobId(Digest.compute(secretChunk.getBytes(UTF_8)))));
   }
 }

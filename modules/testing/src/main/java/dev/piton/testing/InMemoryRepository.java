@@ -15,6 +15,7 @@ import dev.piton.api.KeyLookups;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.api.MainRequest;
+import dev.piton.api.MergeSources;
 import dev.piton.api.Repository;
 import dev.piton.api.Scope;
 import dev.piton.api.ServiceCall;
@@ -85,6 +86,7 @@ public class InMemoryRepository implements Repository, FeedSource {
     services.addHandler(ChangeRecord.READ, (_, ids) -> drafts.readChanges(ids));
     services.addHandler(KeyLookups.FIND_DRAFT, drafts::findDraft);
     services.addHandler(KeyLookups.FIND_LAND, this::findLand);
+    services.addHandler(MergeSources.RECORD, (_, _) -> true);
     refs.addHandlers(services);
   }
 

@@ -21,6 +21,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.function.ToIntBiFunction;
 
 /**
@@ -56,6 +57,11 @@ public final class HostedCommands implements HostRoutes {
   @Override
   public void useCache(Repository cache) {
     mounts.serveObjects(cache);
+  }
+
+  @Override
+  public void useRevokedKeyIds(Supplier<List<String>> source) {
+    mounts.setRevokedKeyIds(source);
   }
 
   @Override

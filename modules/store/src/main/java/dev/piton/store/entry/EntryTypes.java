@@ -36,6 +36,7 @@ public final class EntryTypes {
     addTypes(ClusterVersion.V8, PublishDraftsCommand::readFrom, 0x58);
     addTypes(ClusterVersion.V8, UpdateDraftsCommand::readFrom, 0x59);
     addTypes(ClusterVersion.V8, ResumeHistoryCommand::readFrom, 0x50);
+    addTypes(ClusterVersion.V8, RecordMergesCommand::readFrom, 0x60);
     // These raise the version, so their writer checks the voters' releases instead.
     addTypes(V6, BeginHistoryCommand::readFrom, 0x10, 0x14);
     addTypes(V6, ClusterVersionCommand::readFrom, 0x11);

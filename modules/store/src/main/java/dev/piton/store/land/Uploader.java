@@ -60,6 +60,7 @@ public final class Uploader {
   private final StoreCounters counters;
   private final WriteThrottle throttle;
   private final Semaphore window = new Semaphore(WINDOW_BYTES, true);
+  private volatile Runnable chunkRelease = () -> {};
   private volatile Deadline yieldDeadline = Deadline.after(Duration.ZERO);
 
   public Uploader(LogClient logClient, DiskReserve diskReserve, StoreCounters counters) {
@@ -71,6 +72,11 @@ public final class Uploader {
 
   public WriteThrottle getThrottle() {
     return throttle;
+  }
+
+  /** {@code release} runs once a blob is stored that shares a chunk with a redacted one. */
+  public void setChunkRelease(Runnable release) {
+    chunkRelease = release;
   }
 
   public BlobRef putBlob(BlobId id, InputStream content) {
@@ -144,6 +150,7 @@ public final class Uploader {
     private final YieldingWindow yieldingWindow =
         new YieldingWindow(logClient.getQuorumRoundTrip());
     private int sizeBytes;
+    private boolean sharesRedactedChunk;
     private Deadline pacingDeadline = Deadline.after(Duration.ZERO);
 
     @Override
@@ -153,17 +160,21 @@ public final class Uploader {
         proposeObjects();
       }
       objects.add(object);
+      sharesRedactedChunk |= logClient.getFence().getWritePolicy().redactions().sharesChunk(object);
       sizeBytes += object.encoded().length + OBJECT_OVERHEAD_BYTES;
     }
 
     /** Commits the objects, except for a small remainder that the caller's own entry must carry. */
     List<StoredObject> commitBulk(int maxRemainderBytes) {
-      if (sizeBytes > maxRemainderBytes) {
+      if (sizeBytes > (sharesRedactedChunk ? 0 : maxRemainderBytes)) {
         proposeObjects();
       } else if (maxRemainderBytes > 0) {
         throttle.awaitAdmission(sizeBytes + DERIVED_BYTES_PER_WRITE);
       }
       proposals.forEach(proposal -> LogClient.awaitApplied(proposal, LogClient.COMMIT_TIMEOUT));
+      if (sharesRedactedChunk) {
+        chunkRelease.run();
+      }
       return objects;
     }
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.piton.api.Caller;
 import dev.piton.api.ClusterVersion;
 import dev.piton.api.Deadline;
+import dev.piton.api.MergeSources;
 import dev.piton.api.Policy;
 import dev.piton.api.ServiceMethod;
 import dev.piton.api.ServiceRegistry;
@@ -49,6 +50,7 @@ public final class PolicyWriter {
 
   private final Storage storage;
   private final LogClient logClient;
+  private final Redactor redactor;
 
   /** Held until the outcome of a proposal, which can outlast its request. */
   private final Semaphore changePermit = new Semaphore(1, true);
@@ -56,10 +58,16 @@ public final class PolicyWriter {
   public PolicyWriter(Storage storage, LogClient logClient) {
     this.storage = storage;
     this.logClient = logClient;
+    this.redactor = new Redactor(storage, logClient);
   }
 
   public void addHandlers(ServiceRegistry registry) {
-    Redactor redactor = new Redactor(storage, logClient);
+    registry.addHandler(
+        MergeSources.RECORD,
+        (_, merges) -> {
+          redactor.recordMerges(merges);
+          return true;
+        });
     registry.addHandler(
         PolicyChange.READ_BASE,
         (caller, _) ->
@@ -114,6 +122,17 @@ public final class PolicyWriter {
                                 + PitonException.quoteValue(change.method())
                                 + " is no change of the policy")),
                 change));
+  }
+
+  /** Makes the redacted chunks readable that a newly stored blob has too. Its sender had them. */
+  public void releaseSharedChunks() {
+    var _ =
+        commitChange(old -> {
+          Policy next = redactor.releaseSharedChunks(old);
+          return next.version() == old.version()
+              ? old
+              : next.withLogEntry(PolicyChange.createId(), 0);
+        });
   }
 
   /** Serves a sender of release 0.7.0, whose request has neither an id nor a base. */
@@ -197,6 +216,13 @@ public final class PolicyWriter {
 
   private Policy changePolicy(Caller caller, UnaryOperator<Policy> change) {
     caller.checkIsAdmin();
+    return commitChange(old -> {
+      logClient.getFence().checkWriter(caller, old);
+      return change.apply(old);
+    });
+  }
+
+  private Policy commitChange(UnaryOperator<Policy> change) {
     if (!Deadline.after(LogClient.LEADER_TIMEOUT).acquirePermits(changePermit, 1)) {
       throw PitonException.overloaded("another change of the policy is in progress");
     }
@@ -204,8 +230,8 @@ public final class PolicyWriter {
     Policy next;
     try {
       OptionalLong term = logClient.getLeaderTerm();
-      Policy old = readPolicy(caller);
-      logClient.getFence().checkWriter(caller, old);
+      logClient.awaitReadIndex();
+      Policy old = storage.getPolicies().readPolicy();
       next = change.apply(old);
       if (next.version() == old.version()) {
         return old;

@@ -2,7 +2,9 @@ package dev.piton.store.policy;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.api.ClusterVersion;
 import dev.piton.api.Deadline;
+import dev.piton.api.MergeSources;
 import dev.piton.api.Policy;
 import dev.piton.api.Redactions;
 import dev.piton.model.BlobId;
@@ -12,24 +14,33 @@ import dev.piton.model.Manifest;
 import dev.piton.model.ManifestId;
 import dev.piton.model.ObjectId;
 import dev.piton.model.PitonException;
+import dev.piton.store.entry.RecordMergesCommand;
 import dev.piton.store.entry.UploadCommand;
 import dev.piton.store.replication.LogClient;
 import dev.piton.store.storage.ObjectTable;
 import dev.piton.store.storage.Storage;
 import dev.piton.store.storage.UploadTable;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Computes the changes of the redactions, on the leader. Thread-safe. */
 final class Redactor {
   private static final Duration SCAN_WAIT = Duration.ofSeconds(2);
+
+  /**
+   * A sender can record any number of merges, which must not fill the policy and block a redaction.
+   */
+  private static final int MAX_COVERED_COUNT = 2048;
+
   private static final BlobId EMPTY_BLOB = new BlobId(Digest.compute(new byte[0]));
 
   private final Storage storage;
@@ -153,7 +164,69 @@ final class Redactor {
     return old.withRedactions(resolveObjects(blobs, old.redactions().getCleanSequence()));
   }
 
+  /** Returns {@code old} itself unless a blob that arrived since shares a redacted chunk. */
+  Policy releaseSharedChunks(Policy old) {
+    Redactions next =
+        resolveObjects(old.redactions().getBlobIds(), old.redactions().getCleanSequence());
+    return next.equals(old.redactions()) ? old : old.withRedactions(next);
+  }
+
+  /** Implements {@link MergeSources#RECORD}. */
+  void recordMerges(List<MergeSources> merges) {
+    List<MergeSources> absent = merges.stream().filter(merge -> !hasBlob(merge.merged())).toList();
+    if (!absent.isEmpty() && logClient.getClusterVersion() >= ClusterVersion.V8) {
+      LogClient.awaitApplied(
+          logClient.proposeEntry(new RecordMergesCommand(absent), null), LogClient.COMMIT_TIMEOUT);
+    }
+  }
+
+  private boolean hasBlob(BlobId id) {
+    try {
+      var _ = storage.getObjects().findBlob(id);
+      return true;
+    } catch (PitonException e) {
+      if (e.getCode() != ErrorCode.NOT_FOUND) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  /** Each of {@code blobs} covers the merged blobs that hold its content, and their objects. */
   private Redactions resolveObjects(Set<BlobId> blobs, long cleanSequence) {
+    Map<BlobId, List<BlobId>> coveredByBlob = new HashMap<>();
+    blobs.forEach(blob -> coveredByBlob.put(blob, listCoveredBlobs(blob)));
+    Map<BlobId, List<ObjectId>> parts =
+        resolveParts(
+            coveredByBlob.values().stream().flatMap(List::stream).collect(Collectors.toSet()));
+    Map<BlobId, List<ObjectId>> objectsByBlob = new HashMap<>();
+    coveredByBlob.forEach((blob, covered) ->
+        objectsByBlob.put(
+            blob,
+            covered.stream()
+                .flatMap(id ->
+                    Stream.<ObjectId>concat(Stream.of(id), requireNonNull(parts.get(id)).stream()))
+                .filter(id -> !id.equals(blob))
+                .toList()));
+    return new Redactions(objectsByBlob, cleanSequence);
+  }
+
+  /** Returns {@code blob}, and the merged blobs that derive from it. */
+  private List<BlobId> listCoveredBlobs(BlobId blob) {
+    List<BlobId> covered = new ArrayList<>(List.of(blob));
+    Set<BlobId> seen = new HashSet<>(covered);
+    for (int index = 0; index < covered.size() && covered.size() < MAX_COVERED_COUNT; index++) {
+      storage.getPolicies().listMergedBlobs(covered.get(index)).stream()
+          .filter(seen::add)
+          .forEach(covered::add);
+    }
+    return covered.subList(0, Math.min(covered.size(), MAX_COVERED_COUNT));
+  }
+
+  /**
+   * Returns, for each large one of {@code blobs}, its manifest and the chunks that only they have.
+   */
+  private Map<BlobId, List<ObjectId>> resolveParts(Set<BlobId> blobs) {
     Map<BlobId, List<ObjectId>> objectsByBlob = new HashMap<>();
     Map<ObjectId, Manifest> manifests = new HashMap<>();
     for (BlobId id : blobs) {
@@ -174,6 +247,6 @@ final class Redactor {
       objectsByBlob.put(
           manifest.blob(), Stream.<ObjectId>concat(Stream.of(id), ownChunks).toList());
     });
-    return new Redactions(objectsByBlob, cleanSequence);
+    return objectsByBlob;
   }
 }

@@ -1,5 +1,6 @@
 package dev.piton.store.storage;
 
+import dev.piton.model.BlobId;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Digest;
 import dev.piton.model.Encoder;
@@ -34,6 +35,7 @@ final class Keys {
   static final byte[] IDEMPOTENCY_PREFIX = {'k'};
   static final byte[] FILE_TOUCH_PREFIX = {'f'};
   static final byte[] CHUNK_LINK_PREFIX = {'m'};
+  static final byte[] MERGE_LINK_PREFIX = {'5'};
   static final byte[] GIT_COMMIT_PREFIX = {'c'};
   private static final byte[] LONG_PATH_PREFIX = {'/'};
 
@@ -79,6 +81,11 @@ final class Keys {
 
   static byte[] encodeChunkLink(ObjectId chunk, ObjectId manifest) {
     return new Encoder().writeRaw(encodeChunkPrefix(chunk)).writeObjectId(manifest).toByteArray();
+  }
+
+  /** The key of a link continues with the digest of the merged blob. */
+  static byte[] encodeMergeLinkPrefix(BlobId source) {
+    return addPrefix(MERGE_LINK_PREFIX, source.digest().toBytes());
   }
 
   static byte[] encodeIdempotencyKey(Digest key) {

@@ -311,8 +311,7 @@ class RedactionTest {
     }
     assertThat(api.sendRequest("GET", "/v1/file?path=large", new byte[0]).body())
         .isEqualTo((shared + "fixed").getBytes(UTF_8));
-    assertRedacted(
-        sendChange("/v1/land", Map.of("path", "other", "content", secretChunk + "other")));
+    assertRedacted(sendChange("/v1/land", Map.of("path", "other", "content", content)));
     AccessChecks.changePolicy(CLUSTER, "unredact", hashText(content));
   }
 

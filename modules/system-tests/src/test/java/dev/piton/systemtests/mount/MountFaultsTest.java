@@ -252,4 +252,41 @@ class MountFaultsTest {
                 .stderr()
                 .contains("Input/output error"));
   }
+
+  @Test
+  void revocationEndsTheReadsOfItsMountAloneAndKeepsItsEdits() {
+    landBesideHost(
+        Map.of("revoked/cached", "cached", "revoked/unread", "unread", "revoked/edited", "old "));
+    String token =
+        cluster
+            .createCommand("token", "issue", cluster.getDirectory(), "--subject", "revoked-job")
+            .runSuccessfully()
+            .getStdout()
+            .strip();
+    job.runScript(
+        "piton mount other; PITON_TOKEN="
+            + token
+            + " piton mount 'my src'; cd 'my src/revoked'; cat cached; printf edit >>edited");
+    cluster.stopNode(host, Signal.TERM);
+    startHost();
+
+    cluster.createCommand("revoke", "--subject", "revoked-job").runSuccessfully();
+
+    Polling.waitUntil(
+        "the read to fail",
+        () ->
+            job.createCommand("cat 'my src/revoked/cached'")
+                .run()
+                .stderr()
+                .contains("not permitted"));
+    assertThat(job.runScript("cat other/revoked/unread")).isEqualTo("unread");
+    assertThat(job.runFailingScript("cd 'my src/revoked'; mv unread copied; cat copied"))
+        .contains("not permitted");
+    assertThat(job.runScript("cd 'my src/revoked'; printf ' new' >created; cat edited created"))
+        .isEqualTo("old edit new");
+    job.runScript(
+        "cd 'my src'; piton land -m Edit --author 'Job <job@example.com>' revoked/edited");
+    assertThat(cluster.createCommand("cat", "revoked/edited").runSuccessfully().getStdout())
+        .isEqualTo("old edit");
+  }
 }
