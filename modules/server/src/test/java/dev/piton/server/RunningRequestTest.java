@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** A running request is held to the rule of a new one, without the node's main thread. */
 @Timeout(60)
 class RunningRequestTest {
-  private enum Cause {
+  enum Cause {
     REVOKED_TOKEN,
     REVOKED_KEY,
     EXPIRY

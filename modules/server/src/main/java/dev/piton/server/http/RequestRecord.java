@@ -5,6 +5,7 @@ import dev.piton.api.RequestWaits;
 import dev.piton.client.protocol.ErrorBody;
 import dev.piton.model.ErrorCode;
 import java.net.SocketAddress;
+import org.eclipse.jetty.http.HttpStatus;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,8 +47,8 @@ public record RequestRecord(
 
   /** The URL of a request that was not understood may hold a misplaced token, so no log has it. */
   public boolean isUnderstood() {
-    // Only a request that has reached its endpoint has had its parameters checked.
-    return read != null && !isMalformed();
+    // A request that is rejected before its endpoint has not had its parameters checked.
+    return !isMalformed() && (read != null || status < HttpStatus.BAD_REQUEST_400);
   }
 
   private boolean isMalformed() {
