@@ -26,6 +26,32 @@ class LeaderPlacementClusterTest {
     }
   }
 
+  @Test
+  void transferWithoutANamePrefersTheVoterThatIsFit() throws Exception {
+    try (var cluster = new RaftTestCluster(directory, 3)) {
+      cluster.electionTimeout = RaftTestCluster.STABLE_LEADER_TIMEOUT;
+      RaftTestNode leader = cluster.startAll();
+      RaftTestNode fit = cluster.listOthers(leader).getLast();
+      fit.log.setLeaderPreference(LeaderPreference.NORMAL);
+      // The other voter answers every probe first.
+      cluster.getLink(leader, fit).delayMillis = 20;
+      cluster.commitValue("value");
+      waitForReports(leader);
+
+      leader.log.transferLeadership(null).join();
+
+      assertThat(leader.log.getLeaderId()).contains(fit.id);
+    }
+  }
+
+  /** Each new sample of the leader follows an exchange of reports. */
+  private static void waitForReports(RaftTestNode leader) {
+    for (int sampleCount = 0; sampleCount < 5; sampleCount++) {
+      Duration previous = leader.log.getQuorumRoundTrip();
+      waitUntil("the next sample", () -> !leader.log.getQuorumRoundTrip().equals(previous));
+    }
+  }
+
   /**
    * The round trip stays far below the election timeout, so only a handover replaces the leader.
    */
@@ -59,11 +85,7 @@ class LeaderPlacementClusterTest {
       cluster.commitValue("value");
       others.forEach(
           node -> waitUntil("a sample", () -> node.log.getQuorumRoundTrip().isPositive()));
-      // Each new sample of the leader follows an exchange of reports.
-      for (int sampleCount = 0; sampleCount < 5; sampleCount++) {
-        Duration previous = leader.log.getQuorumRoundTrip();
-        waitUntil("the next sample", () -> !leader.log.getQuorumRoundTrip().equals(previous));
-      }
+      waitForReports(leader);
 
       for (RaftTestNode node : others) {
         cluster.getLink(leader, node).responsesStalled = true;

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -51,6 +52,7 @@ final class Administration {
   private final Function<String, CompletableFuture<PeerState>> prober;
   private final AtomicBoolean changingMembership = new AtomicBoolean();
   private final AtomicBoolean transferring = new AtomicBoolean();
+  private volatile Set<String> fitIds = Set.of();
 
   Administration(
       RaftNode raftNode,
@@ -61,6 +63,11 @@ final class Administration {
     this.raftNode = raftNode;
     this.addressBook = addressBook;
     this.lifecycle = lifecycle;
+  }
+
+  /** A transfer without a target prefers these, which would not hand leadership over again. */
+  void setFitPeerIds(Set<String> peerIds) {
+    fitIds = peerIds;
   }
 
   /** A transfer that a repetition would not complete either fails with INVALID_REQUEST. */
@@ -143,9 +150,12 @@ final class Administration {
     long startNanos = System.nanoTime();
     Map<String, CompletableFuture<PeerState>> probes = new HashMap<>();
     while (!hasElapsed(startNanos, SUCCESSOR_TIMEOUT)) {
+      boolean awaitsFitVoter =
+          candidateIds.stream().anyMatch(fitIds::contains)
+              && !hasElapsed(startNanos, SUCCESSOR_TIMEOUT.dividedBy(2));
       for (String candidateId : candidateIds) {
         CompletableFuture<PeerState> probe = probes.computeIfAbsent(candidateId, prober);
-        if (probe.isDone()) {
+        if (probe.isDone() && (!awaitsFitVoter || fitIds.contains(candidateId))) {
           probes.remove(candidateId);
           if (!probe.isCompletedExceptionally()
               && probe.resultNow().recovered()

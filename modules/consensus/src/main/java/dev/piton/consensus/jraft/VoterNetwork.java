@@ -24,6 +24,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -98,6 +99,14 @@ final class VoterNetwork {
     unreachablePeerSource = source;
   }
 
+  /** Returns the peers that respond, and report no reason to hand leadership over. */
+  private Set<String> listFitPeerIds() {
+    return roundTrips.listPeers().stream()
+        .filter(peer -> !peer.isSilent() && peer.report().preference() != LeaderPreference.UNFIT)
+        .map(RoundTrips.Peer::nodeId)
+        .collect(Collectors.toSet());
+  }
+
   boolean isLeaderUnreachable() {
     return isLeaderUnreachable;
   }
@@ -146,6 +155,7 @@ final class VoterNetwork {
   void checkNetwork(Administration administration, long pendingBytes) {
     RaftConfiguration membership = storage.getMembership();
     samplePeers(membership);
+    administration.setFitPeerIds(listFitPeerIds());
     long nowNanos = System.nanoTime();
     if (!raftNode.node.isLeader(false) || administration.isTransferring()) {
       placement.reset(nowNanos);
