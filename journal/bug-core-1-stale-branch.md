@@ -6,8 +6,11 @@
 
 **Cause.** The database uses `unordered_write`, so a reader can see the first records of a write without the rest. `RefTable.setRef` deleted the record of the old version before it added the new one, and a cache took the empty list for proof that it was current.
 
-**Fix.** The deletion follows the addition. The new version sorts later, so a scan that sees the deletion also reaches it. The stored state is the same. No other writer moves a record that way.
+**Fix.** The deletion follows the addition. The new version sorts later, so a scan that sees the deletion also reaches it. The stored state is the same.
+
+The tester found the same mistake by reading `ReferenceIndex`, with no reproduction. It wrote the key of a branch's last changeset before those of its ancestors, so the collector could pass them, and later
+delete their blobs. That key is now written last, and the collector waits for it.
 
 **Cost.** None.
 
-**Test.** `RefTableTest.branchIsListedAsChangedWhileItMoves`, which depends on a race to fail.
+**Test.** `RefTableTest.branchIsListedAsChangedWhileItMoves`, which depends on a race to fail, and `ReferenceIndexTest`.

@@ -10,6 +10,7 @@ import dev.piton.model.ObjectId;
 import dev.piton.model.Text;
 import dev.piton.model.TreeValue;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -68,7 +69,6 @@ public final class ReferenceIndex {
    * the entry's own key, and the key of each ancestor extends that.
    */
   public void addBranchChangesets(WriteBuffer buffer, long index, List<ChangesetId> ids) {
-    addDraft(buffer, index, ids.getLast());
     for (int ordinal = 0; ordinal < ids.size() - 1; ordinal++) {
       byte[] prefix = Keys.encodeDraft(index);
       buffer.addRecord(
@@ -79,6 +79,8 @@ public final class ReferenceIndex {
               .array(),
           ids.get(ordinal).digest().toBytes());
     }
+    // A reader can see the first records of a write without the rest, so this one marks its end.
+    addDraft(buffer, index, ids.getLast());
   }
 
   /**
@@ -101,7 +103,10 @@ public final class ReferenceIndex {
       RecordStreams.KeyValue draft =
           RecordStreams.findRecord(
               database, Column.MAIN, Keys.DRAFT_PREFIX, Keys.encodeDraft(cursor.draftIndex() + 1));
-      if (draft != null) {
+      boolean isComplete =
+          draft != null
+              && Arrays.equals(draft.key(), Keys.encodeDraft(Keys.decodeNumber(draft.key())));
+      if (draft != null && isComplete) {
         RecordStreams.streamRecords(database, Column.MAIN, draft.key())
             .skip(1)
             .forEach(lower -> indexChangeset(new Decoder(lower.value()).readChangesetId(), cursor));
@@ -109,7 +114,7 @@ public final class ReferenceIndex {
             new Decoder(draft.value()).readChangesetId(),
             new Cursor(cursor.sequence(), Keys.decodeNumber(draft.key())));
       }
-      return draft != null;
+      return isComplete;
     });
   }
 
