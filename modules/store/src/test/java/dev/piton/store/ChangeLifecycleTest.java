@@ -31,7 +31,11 @@ import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
 import dev.piton.model.Text;
 import dev.piton.store.entry.AdvanceCommand;
+import dev.piton.store.storage.RecordingListener;
+import dev.piton.store.storage.StorageVerifier;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -226,6 +230,41 @@ class ChangeLifecycleTest extends ClusterTestBase {
     assertThatThrownBy(rebase::join).hasMessageContaining("has other content");
     assertThatThrownBy(publication::get).hasMessageContaining("another open draft");
     assertThat(listOpenIds()).containsExactly(resolution.replacements().getFirst().draft(), upper);
+  }
+
+  @Test
+  void historyInWhichADraftLandedAgainAfterItsSquashIsIntact() throws IOException {
+    ChangesetId lower = store.createDraft(ADMIN, createChange(GENESIS, writeText("key", "1")));
+    ChangesetId top =
+        store.createDraft(
+            ADMIN, createChange(lower, FileEdit.deleteFile("key"), writeText("code", "1")));
+    store.land(ADMIN, new LandRequest.OfDraft("squash", top, List.of(), List.of(), "Squash"));
+    ChangesetId squash = store.readMain().changeset();
+    Changeset expected =
+        store.readChangeset(store.createDraft(ADMIN, createChange(squash, writeText("key", "1"))));
+    Description source = expected.description();
+    Description description =
+        new Description(
+            source.author(),
+            "queue",
+            source.time(),
+            source.message(),
+            null,
+            lower,
+            Text.empty(),
+            Map.of());
+    StoredObject landed =
+        new Changeset(squash, 2L, expected.root(), description, expected.files()).toObject();
+    AdvanceCommand.Land land =
+        new AdvanceCommand.Land(
+            lower.digest(), lower.digest(), List.of(landed), List.of(), List.of());
+    cluster.proposeEntry(new AdvanceCommand(squash, 0, List.of(land), true, true).encode()).join();
+    assertThat(store.readMain().sequence()).isEqualTo(2);
+
+    Path checkpoint = Files.createDirectory(directory.resolve("verified"));
+    store.saveCheckpoint(StorageVerifier.getCheckpointDirectory(checkpoint));
+
+    assertThat(RecordingListener.listProblems(checkpoint)).isEmpty();
   }
 
   @Test

@@ -24,6 +24,7 @@ final class ChangesetReplay {
 
   private final ObjectTable objects;
   private final ReferenceIndex references;
+  private final DraftIndex drafts;
   private final ContentChecks content;
   private final Consumer<ObjectId> treeCheck;
   private final Findings findings;
@@ -38,9 +39,33 @@ final class ChangesetReplay {
       Storage actual, ContentChecks content, Consumer<ObjectId> treeCheck, Findings findings) {
     this.objects = actual.getObjects();
     this.references = actual.getReferences();
+    this.drafts = actual.getDrafts();
     this.content = content;
     this.treeCheck = treeCheck;
     this.findings = findings;
+  }
+
+  /**
+   * The draft of a changeset on main names its first land. Release 0.7.0 could land a draft again
+   * after a squash that included it, and such a history is intact.
+   */
+  void verifyLandedDraft(ChangesetId id, Changeset changeset) {
+    ChangesetId draft = changeset.description().draft();
+    if (draft == null) {
+      return;
+    }
+    findings.runCheck(
+        draft::describe,
+        () -> {
+          ChangesetId landedAs = drafts.readRow(draft).landedAs();
+          Long firstSequence =
+              landedAs == null || landedAs.equals(id)
+                  ? null
+                  : objects.readChangeset(landedAs).sequence();
+          if (firstSequence == null || firstSequence >= changeset.getLandedSequence()) {
+            Findings.requireEqual("landed_as", landedAs, id);
+          }
+        });
   }
 
   /** With {@code isIndexed}, the reference index must have the changeset's blobs and pages. */

@@ -93,12 +93,7 @@ final class CheckpointReplay {
     ChangesetId id = actual.getMain().readChangesetId(sequence);
     Changeset changeset = objects.readChangeset(id);
     requireEqual("sequence", changeset.sequence(), sequence);
-    ChangesetId draft = changeset.description().draft();
-    if (draft != null) {
-      findings.runCheck(
-          draft::describe,
-          () -> requireEqual("landed_as", actual.getDrafts().readRow(draft).landedAs(), id));
-    }
+    replay.verifyLandedDraft(id, changeset);
     requireEqual("parent", changeset.parent(), actual.getMain().readChangesetId(sequence - 1));
     replay.verifyContent(id, changeset, isIndexed);
   }

@@ -69,6 +69,7 @@ public final class IncrementVerifier {
     Changeset changeset = objects.readChangeset(id);
     Findings.requireEqual(
         "parent", changeset.parent(), storage.getMain().readChangesetId(sequence - 1));
+    replay.verifyLandedDraft(id, changeset);
     replay.verifyContent(id, changeset, false);
     changeset
         .files()
