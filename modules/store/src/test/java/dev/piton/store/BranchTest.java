@@ -163,7 +163,7 @@ class BranchTest extends ClusterTestBase {
     assertThat(cluster.getStore(1).land(ADMIN, request.withBranch(BRANCH)))
         .isInstanceOf(LandResult.Landed.class);
     cluster.startTerm(0);
-    cluster.changeLeader(0, 0);
+    cluster.releaseProposals();
     assertThatThrownBy(onMain::get).hasMessageContaining("was used for another change");
   }
 
