@@ -72,6 +72,8 @@ class UpdateTest extends WorkspaceFixture {
     runCommand(workspace -> Drafts.commitChanges(workspace, createCommit("Delete")));
     if (isLanded) {
       land(createCommit("Land"));
+      repository.landFiles(FileEdit.writeText("later", "4"));
+      update(false);
     }
     TestRepository restored = new TestRepository();
     restored.replaceFiles(files);

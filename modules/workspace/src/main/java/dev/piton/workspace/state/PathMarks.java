@@ -40,12 +40,6 @@ public enum PathMarks {
   /** The mount points below which a command has written, so that the files under them are stale. */
   WRITTEN_MOUNTS("written-mounts"),
 
-  /**
-   * The files of the workspace's own drafts and last land, while that is its base. If a restore
-   * loses the base, nothing else shows that a rename or a deletion there was the user's.
-   */
-  COMMITTED("committed"),
-
   /** Each missing file that may have moved, followed by the path to which it may have. */
   POSSIBLE_MOVES("possible-moves");
 
@@ -117,5 +111,6 @@ public enum PathMarks {
       }
     }
     workspace.getMetadata().removeFile(ExposedEntry.FILE_NAME);
+    workspace.getMetadata().removeFile(OwnChange.FILE_NAME);
   }
 }

@@ -15,7 +15,7 @@ import dev.piton.workspace.state.FileVersion;
 import dev.piton.workspace.state.IndexEntry;
 import dev.piton.workspace.state.IndexReader;
 import dev.piton.workspace.state.LockedWorkspace;
-import dev.piton.workspace.state.PathMarks;
+import dev.piton.workspace.state.OwnChange;
 import dev.piton.workspace.state.WorkspaceState;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,7 +61,11 @@ public record LostBase(
     Map<RepositoryPath, @Nullable FileVersion> versions = new TreeMap<>();
     targetFiles.forEach(file -> versions.put(file.path(), FileVersion.ofNullable(file.newValue())));
     LostBase result = new LostBase(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
-    Set<RepositoryPath> committedPaths = Set.copyOf(PathMarks.COMMITTED.readPaths(workspace));
+    OwnChange ownChange = OwnChange.findChange(workspace);
+    Set<RepositoryPath> committedPaths =
+        ownChange == null || Lookups.isFound(() -> repository.readChangeset(ownChange.changeset()))
+            ? Set.of()
+            : Set.copyOf(ownChange.paths());
     try (IndexReader index = workspace.openIndex(state, () -> repository);
         LocalFiles files = new LocalFiles(workspace.getRoot())) {
       for (IndexEntry entry; (entry = index.readEntry()) != null; ) {

@@ -26,6 +26,7 @@ import dev.piton.workspace.state.IndexEntry;
 import dev.piton.workspace.state.IndexReader;
 import dev.piton.workspace.state.Layout;
 import dev.piton.workspace.state.LockedWorkspace;
+import dev.piton.workspace.state.OwnChange;
 import dev.piton.workspace.state.PathMarks;
 import dev.piton.workspace.state.Transaction;
 import dev.piton.workspace.state.WorkspaceException;
@@ -38,7 +39,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -75,10 +75,16 @@ public final class Updater {
       return new UpdateResult(state.base(), 0, List.of(), List.of());
     }
     List<TreeDiff.Difference> differences = request.draftDifferences();
+    Changeset changeset = differences == null ? repository.readChangeset(target) : null;
     Base base =
-        differences == null
-            ? state.base().moveTo(target, repository.readChangeset(target), request.revision())
+        changeset != null
+            ? state.base().moveTo(target, changeset, request.revision())
             : new Base(target, null, true, state.base().branch());
+    // The server makes some of the user's drafts, such as a revert.
+    boolean isNewDraft =
+        changeset != null
+            && changeset.isDraft()
+            && state.base().changeset().equals(changeset.parent());
     List<RepositoryPath> addedPaths = new ArrayList<>(request.addedPaths());
     boolean changesInheritedRules = false;
     if (differences == null) {
@@ -153,17 +159,15 @@ public final class Updater {
           applyMoves(PathMarks.readConflictPaths(workspace, state), moves);
       conflictPaths.addAll(plan.conflictPaths);
       markUntrackedConflicts(workspace, repository, target, plan, conflictPaths);
-      List<RepositoryPath> committedPaths =
+      OwnChange.recordMove(
+          workspace,
+          state.base(),
+          target,
           differences.stream()
               .map(TreeDiff.Difference::path)
-              .filter(request.isCommitted())
-              .toList();
-      PathMarks.COMMITTED.addPaths(workspace, committedPaths);
+              .filter(path -> isNewDraft || request.isCommitted().test(path))
+              .toList());
       commitPlan(transaction, plan);
-      if (!state.base().isDraft()) {
-        PathMarks.COMMITTED.removePaths(
-            workspace, Predicate.not(Set.copyOf(committedPaths)::contains));
-      }
       return new UpdateResult(
           base, differences.size(), List.copyOf(plan.mergedPaths), List.copyOf(plan.conflictPaths));
     }
