@@ -8,7 +8,7 @@
 
 **Fix.** A cache refuses until it has an intact record or a response from its upstream, and a rejected host until its next successful poll. The refusal is part of the rule for running requests, and fails the reads of mounts and drops their pages. The empty policy is recorded too. A failed write deletes the old record, and is repeated twice a second and at shutdown.
 
-**Rejected.** A second copy of the file: a full disk fails both. Trusting an absent file for compatibility: it cannot be told from a deleted one.
+**Rejected.** The first version refused before a new cache had learned its history from a host, which `HistoryIdentityTest` caught. A second copy of the file: a full disk fails both. Trusting an absent file for compatibility: it cannot be told from a deleted one.
 
 **Cost.** A cache of 0.7.0 that never had a policy must reach its upstream once after its upgrade. A disk that can neither write nor delete still keeps an old record.
 

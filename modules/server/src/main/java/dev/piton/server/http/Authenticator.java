@@ -71,8 +71,9 @@ public final class Authenticator {
                 : request.getHeaders().get(Headers.HOST_TOKEN),
             caller,
             HistoryGuard.isDiagnostic(request));
-    checkNoRefusal(credentials);
+    // First, since a new cache that still refuses must learn its history from the nodes below it.
     historyGuard.checkRequest(request);
+    checkNoRefusal(credentials);
     return credentials;
   }
 
