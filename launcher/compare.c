@@ -44,7 +44,7 @@ int compare_directory(int directory, const char *data, size_t size, struct buffe
   for (size_t offset = 2 * sizeof(uint64_t); offset + sizeof(uint64_t) < size;) {
     const char *name = data + offset + sizeof(uint64_t);
     struct file_status status;
-    if (!is_legal_name(name) || read_status(directory, name, &status) != 0 || status.flags & STATUS_MOUNT_ROOT ||
+    if (!is_legal_name(name) || read_status(directory, name, &status) != 0 || status.flags & (STATUS_MOUNT_ROOT | STATUS_MAY_BE_MAPPED) ||
         compute_fingerprint(read_number(data), &status) != read_number(data + offset)) {
       return DIFFERENT;
     }

@@ -10,11 +10,14 @@
 #include <fcntl.h>
 #include <limits.h>
 #include <linux/fs.h>
+#include <linux/magic.h>
 #include <string.h>
 #include <sys/file.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <sys/syscall.h>
+#include <sys/vfs.h>
 #include <sys/xattr.h>
 #include <unistd.h>
 
@@ -39,11 +42,26 @@ static int64_t convert_time(struct statx_timestamp time) {
   return (int64_t)((uint64_t)time.tv_sec * 1000000000u + time.tv_nsec);
 }
 
+/* On tmpfs, a write through a memory mapping sets no time, but the mapping has set the access time. */
+static bool may_be_mapped(int directory, const struct statx *status) {
+  static _Thread_local struct { uint32_t device_minor; bool is_tmpfs, lacks_access_times; } last;
+  /* Only a file system without a block device has the major number 0, and none has the minor number 0. */
+  if (!S_ISREG(status->stx_mode) || status->stx_dev_major != 0) return false;
+  if (last.device_minor != status->stx_dev_minor) {
+    struct statfs file_system = {0};
+    last.device_minor = status->stx_dev_minor;
+    last.is_tmpfs = fstatfs(directory, &file_system) == 0 && file_system.f_type == TMPFS_MAGIC;
+    last.lacks_access_times = file_system.f_flags & ST_NOATIME;
+  }
+  return last.is_tmpfs && (last.lacks_access_times || convert_time(status->stx_atime) > convert_time(status->stx_mtime));
+}
+
 int read_status(int directory, const char *name, struct file_status *result) {
   struct statx status;
   if (statx(directory, name, AT_SYMLINK_NOFOLLOW | AT_EMPTY_PATH, STATX_BASIC_STATS | STATX_BTIME, &status) != 0) return -errno;
   int flags = (status.stx_attributes & ATTRIBUTE_MOUNT_ROOT ? STATUS_MOUNT_ROOT : 0) |
-              (sends_birth_times && status.stx_mask & STATX_BTIME ? STATUS_BIRTH_TIME : 0);
+              (sends_birth_times && status.stx_mask & STATX_BTIME ? STATUS_BIRTH_TIME : 0) |
+              (may_be_mapped(directory, &status) ? STATUS_MAY_BE_MAPPED : 0);
   *result = (struct file_status){
       status.stx_mode, (uint16_t)flags, status.stx_uid, status.stx_gid,
       status.stx_dev_major, status.stx_dev_minor, status.stx_ino, status.stx_size,
@@ -124,7 +142,10 @@ static int create_file(int directory, const char *name, bool is_executable) {
 
 /* A device or a pipe leads outside the directory, so it is not read. */
 static int open_file(int directory, const char *name) {
-  int file = openat(directory, name, O_NOFOLLOW | O_NONBLOCK | O_NOCTTY | O_CLOEXEC);
+  int flags = O_NOFOLLOW | O_NONBLOCK | O_NOCTTY | O_CLOEXEC;
+  /* An access would count for may_be_mapped. Only the owner may avoid it. */
+  int file = openat(directory, name, flags | O_NOATIME);
+  if (file < 0 && errno == EPERM) file = openat(directory, name, flags);
   if (file < 0) return -errno;
   struct stat status;
   if (fstat(file, &status) == 0 && S_ISREG(status.st_mode)) return file;

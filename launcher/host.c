@@ -31,9 +31,9 @@ static struct {
   const char *url, *token, *working_directory;
   char **arguments;
   bool is_checkout, has_target;
-  /* The host may drop a job whose reader stalls. It then runs again at the same one or two tips, and what was printed is skipped. */
+  /* The host may drop a job whose reader stalls. It then runs again at the same one or two tips, and must repeat what was printed. */
   char pinned_main[2 * (1 + CHANGESET_ID_LENGTH) + 1];
-  uint64_t printed_size;
+  struct checksum printed;
   /* Why the host did not run the command, and the exit code if nothing else can. */
   struct buffer reason;
   int failure_exit_code;
@@ -95,22 +95,35 @@ static struct operation *receive_operation(void) {
   return NULL;
 }
 
+static int report_changed_output(void) {
+  fputs("piton: the connection to the host cache was lost, and the output has changed since; what was printed is incomplete\n", stderr);
+  return EXIT_UNAVAILABLE;
+}
+
+/* Prints what follows the output of the earlier attempts. `output` covers that of this one. Returns as handle_operation. */
+static int print_output(const char *bytes, size_t size, struct checksum *output) {
+  uint64_t missing_size = job.printed.size - output->size;
+  size_t repeated_size = missing_size < size ? (size_t)missing_size : size;
+  update_checksum(output, bytes, repeated_size);
+  if (output->size < job.printed.size) return CONNECTION_LOST;
+  if (!are_checksums_equal(output, &job.printed)) return report_changed_output();
+  update_checksum(output, bytes + repeated_size, size - repeated_size);
+  job.printed = *output;
+  if (write_output(STDOUT_FILENO, bytes + repeated_size, size - repeated_size)) return CONNECTION_LOST;
+  fprintf(stderr, "piton: cannot write to standard output: %m\n");
+  return EXIT_ERROR;
+}
+
 /* Returns the exit code if the operation ends the command, and otherwise CONNECTION_LOST. */
-static int handle_operation(const struct operation *operation, uint64_t *output_size) {
+static int handle_operation(const struct operation *operation, struct checksum *output) {
   size_t size = operation->header.data_size;
   switch (operation->header.code) {
-    case EXIT: return operation->header.value & 0xff;
+    case EXIT:
+      return operation->header.value == 0 && output->size < job.printed.size ? report_changed_output() : operation->header.value & 0xff;
     case DECLINE: set_failure(EXIT_ERROR, operation->data, ", which needs the whole distribution"); return COMMAND_NOT_STARTED;
     case PIN_MAIN: snprintf(job.pinned_main, sizeof job.pinned_main, "%s", operation->data); break;
     case WRITE_STDERR: write_output(STDERR_FILENO, operation->data, size); break;
-    case WRITE_STDOUT:
-      *output_size += size;
-      if (*output_size <= job.printed_size) break;
-      size_t new_size = (size_t)(*output_size - job.printed_size);
-      job.printed_size = *output_size;
-      if (write_output(STDOUT_FILENO, operation->data + size - new_size, new_size)) break;
-      fprintf(stderr, "piton: cannot write to standard output: %m\n");
-      return EXIT_ERROR;
+    case WRITE_STDOUT: return print_output(operation->data, size, output);
     default: run_operation(operation);
   }
   return CONNECTION_LOST;
@@ -118,13 +131,13 @@ static int handle_operation(const struct operation *operation, uint64_t *output_
 
 static int serve_operations(void) {
   int result = CONNECTION_LOST;
-  uint64_t output_size = 0;
+  struct checksum output = {0};
   for (struct operation *operation; result == CONNECTION_LOST && (operation = receive_operation()) != NULL;) {
     if (operation->header.flags & FLAG_BATCH) {
       add_to_batch(operation);
     } else {
       finish_batches();
-      result = handle_operation(operation, &output_size);
+      result = handle_operation(operation, &output);
       /* Closing before the end of the response would make the host log the job as aborted. */
       if (operation->header.code == EXIT) receive_body(&(char){0}, 1);
       free(operation);
@@ -237,8 +250,8 @@ const char *parse_socket_url(const char *urls) {
 static int run_attempts(const char *url) {
   job.url = url;
   int result = run_attempt();
-  for (uint64_t earlier_size = UINT64_MAX; result == CONNECTION_LOST && earlier_size != job.printed_size;) {
-    earlier_size = job.printed_size;
+  for (uint64_t earlier_size = UINT64_MAX; result == CONNECTION_LOST && earlier_size != job.printed.size;) {
+    earlier_size = job.printed.size;
     result = run_attempt();
   }
   return result;
@@ -301,9 +314,9 @@ int run_on_host(char **arguments, const char *working_directory, bool has_jvm) {
 
   int result = run_attempts(url);
   bool has_other_url = strchr(getenv("PITON_URL"), ',') != NULL;
-  if (has_other_url && (!has_jvm || job.printed_size > 0)) result = fail_over(url, result);
+  if (has_other_url && (!has_jvm || job.printed.size > 0)) result = fail_over(url, result);
   restore_signal_handlers();
-  if (has_jvm && job.printed_size == 0 && (result == COMMAND_NOT_STARTED || (is_unavailable(result) && has_other_url))) {
+  if (has_jvm && job.printed.size == 0 && (result == COMMAND_NOT_STARTED || (is_unavailable(result) && has_other_url))) {
     if (job.is_checkout) {
       restore_original_root();
       setenv(PINNED_MAIN_VARIABLE, job.pinned_main, true);

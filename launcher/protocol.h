@@ -80,7 +80,8 @@ struct operation {
 /* The value of a CONFIRM. Until it arrives, a status is sent without created_nanos, as a host of 0.6.0 expects. */
 enum { CONFIRM_WITH_BIRTH_TIMES = 1 };
 
-enum { STATUS_MOUNT_ROOT = 1, STATUS_BIRTH_TIME = 2 };
+/* FileStatus.java defines each. */
+enum { STATUS_MOUNT_ROOT = 1, STATUS_BIRTH_TIME = 2, STATUS_MAY_BE_MAPPED = 4 };
 
 struct file_status {
   uint16_t mode;
@@ -103,6 +104,15 @@ void append_bytes(struct buffer *buffer, const void *bytes, size_t size);
 void free_buffer(struct buffer *buffer);
 size_t begin_reply(struct buffer *replies);
 void end_reply(struct buffer *replies, size_t start, int result);
+
+/* checksum.c */
+struct checksum {
+  uint64_t size, hash;
+  /* The bytes after the last whole word. */
+  char tail[sizeof(uint64_t)];
+};
+void update_checksum(struct checksum *checksum, const char *bytes, size_t size);
+bool are_checksums_equal(const struct checksum *first, const struct checksum *second);
 
 /* host.c: the parts of PITON_URL and PITON_TOKEN. */
 char *copy_field(const char *text, const char *separators);

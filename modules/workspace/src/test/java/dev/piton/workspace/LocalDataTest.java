@@ -1,5 +1,9 @@
 package dev.piton.workspace;
 
+import java.util.stream.IntStream;
+import java.io.UncheckedIOException;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -128,17 +132,14 @@ class LocalDataTest extends WorkspaceFixture {
   void checkoutRefusesToDestroyAnEditThatChangedNoTime(boolean isInPlace) throws IOException {
     checkOut(Map.of("app/a", "file:old", "app/b", "file:old"));
     Path file = getRoot().resolve("app/a");
-    try (Arena arena = Arena.ofConfined();
-        FileChannel channel =
-            FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
-      MemorySegment mapping = channel.map(FileChannel.MapMode.READ_WRITE, 0, 3, arena);
-      // Only the first write to a page sets the file's times.
-      mapping.set(ValueLayout.JAVA_BYTE, 0, (byte) 'o');
-      waitForClockTick(file);
-      assertThat(listChanges()).isEmpty();
-      mapping.set(ValueLayout.JAVA_BYTE, 0, (byte) 'X');
-    }
-    repository.replaceFiles(Map.of("app/a", "file:new", "app/b", "file:new"));
+    writeThroughMapping(
+        file,
+        () -> {
+          waitUntilOlder(file);
+          checkOutMain(false, true, SystemCalls.getNative());
+        });
+
+repository.replaceFiles(Map.of("app/a", "file:new", "app/b", "file:new"));
 
     assertThatThrownBy(() -> checkOutMain(false, isInPlace, SystemCalls.getNative()))
         .hasMessageContaining("app/a");
@@ -185,5 +186,124 @@ class LocalDataTest extends WorkspaceFixture {
             .rebaseStack(Revision.main(), true));
     assertThatThrownBy(() -> checkOutMain(false, false, SystemCalls.getNative()))
         .hasMessageContaining("unfinished rebase");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "mv server backend",
+        "mv server/tls server/ssl",
+        "mkdir build; mv server/tls build/tls",
+        "cp -r server backend; rm -r server",
+        "mkdir -p server/tls/.git/objects; echo text >server/tls/tls.c; mv server/tls clone"
+      })
+  void movedSubmoduleStopsALand(String script) throws Exception {
+    checkOut(Map.of(".gitignore", "file:build", "server/tls", "submodule:", "server/main.c", "file:" + LINES));
+    waitForClockTick();
+    runShell(script);
+
+    assertThatThrownBy(() -> land(createCommit("move"))).hasMessageContaining("may have moved");
+  }
+
+  @Test
+  void deletedSubmoduleLands() throws Exception {
+    checkOut(Map.of(".gitignore", "file:build", "server/tls", "submodule:", "server/main.c", "file:" + LINES));
+    waitForClockTick();
+    runShell("mkdir -p build/tls empty; rmdir server/tls");
+
+    land(createCommit("delete"));
+
+    assertThat(readMainFiles()).containsOnlyKeys(".gitignore", "server/main.c");
+  }
+
+  @Test
+  void editBelowANewSubmoduleStaysUnresolved() throws IOException {
+    checkOut(Map.of("app/tls/tls.c", "file:old", "app/main.c", "file:old"));
+    writeFile("app/tls/tls.c", "edited");
+    repository.replaceFiles(Map.of("app/tls", "submodule:", "app/main.c", "file:old"));
+    update(true);
+
+    assertThat(listUnresolved()).contains("app/tls/tls.c");
+    assertThatThrownBy(() -> land(createCommit("edit"))).hasMessageContaining("--resolved");
+    land(createResolution());
+
+    assertThat(readMainFiles()).isEqualTo(Map.of("app/tls/tls.c", "file:edited", "app/main.c", "file:old"));
+    assertThat(listChanges()).isEmpty();
+  }
+
+  @Test
+  void onlyAForcedFileWithinASubmoduleReplacesIt() throws IOException {
+    checkOut(Map.of("app/tls", "submodule:", "app/main.c", "file:old"));
+    writeFile("app/tls/tls.c", "new");
+    writeFile("app/tls/other.c", "new");
+    forcePath("app");
+    assertThat(listChanges()).isEmpty();
+
+    forcePath("app/tls/tls.c");
+    land(createCommit("replace"));
+
+    assertThat(readMainFiles()).containsOnlyKeys("app/tls/tls.c", "app/main.c");
+    assertThat(listChanges()).isEmpty();
+  }
+
+  private static void writeThroughMapping(Path file, Runnable betweenWrites) throws IOException {
+    try (Arena arena = Arena.ofConfined();
+        FileChannel channel = FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+      MemorySegment mapping = channel.map(FileChannel.MapMode.READ_WRITE, 0, 3, arena);
+      // On a disk only the first write to a page sets the file's times, and on tmpfs none after a read.
+      mapping.set(ValueLayout.JAVA_BYTE, 0, mapping.get(ValueLayout.JAVA_BYTE, 0));
+      betweenWrites.run();
+      mapping.set(ValueLayout.JAVA_BYTE, 0, (byte) 'X');
+    }
+  }
+
+  private void waitUntilOlder(Path file) {
+    try {
+      waitForClockTick(file);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Test
+  void statusFindsALaterWriteToAMappedPage() throws IOException {
+    assumeTrue(List.of("ext4", "xfs", "btrfs").contains(Files.getFileStore(parent).type()));
+    checkOut(Map.of("app/a", "file:old"));
+    Path file = getRoot().resolve("app/a");
+
+    writeThroughMapping(
+        file,
+        () -> {
+          waitUntilOlder(file);
+          assertThat(listChanges()).isEmpty();
+        });
+
+    assertThat(listChanges()).containsExactly("M app/a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 700})
+  void statusAndCleanFindAMappedWriteOnTmpfs(int fillerCount) throws IOException {
+    Path memory = Path.of("/dev/shm");
+    assumeTrue(Files.isWritable(memory) && Files.getFileStore(memory).type().equals("tmpfs"));
+    Path diskDirectory = parent;
+    parent = Files.createTempDirectory(memory, "piton");
+    try {
+      Map<String, String> files = new TreeMap<>(Map.of("app/a", "file:old"));
+      IntStream.range(0, fillerCount).forEach(index -> files.put("filler/" + index, "file:"));
+      checkOut(files);
+      waitForClockTick();
+      assertThat(listChanges()).isEmpty();
+
+      writeThroughMapping(getRoot().resolve("app/a"), () -> {});
+
+      assertThat(listChanges()).containsExactly("M app/a");
+      checkOutMain(true, false, SystemCalls.getNative());
+      assertThat(getRoot().resolve("app/a")).hasContent("old");
+      assertThat(getRoot().resolve(".piton/saved")).doesNotExist();
+    } finally {
+      TestFiles.deleteTree(parent);
+      parent = diskDirectory;
+    }
   }
 }

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param createdNanos the birth time; 0 if the file system stores none, or a launcher of 0.6.0 sent
  *     it
+ * @param mayBeMapped whether it is a file on tmpfs that may have been accessed since its last write.
+ *     A write through a memory mapping then sets no time. A read changes this, so it is no part of equality
  */
 public record FileStatus(
     int mode,
@@ -25,7 +27,7 @@ public record FileStatus(
     long modifiedNanos,
     long changedNanos,
     long createdNanos,
-    boolean isMountRoot) {
+    boolean isMountRoot, boolean mayBeMapped) {
   static final int STRUCT_BYTES = 256;
   private static final int BIRTH_TIME_FIELD = 0x800;
   static final int BASIC_FIELDS = 0x7ff | BIRTH_TIME_FIELD;
@@ -33,10 +35,18 @@ public record FileStatus(
   private static final int TYPE_MASK = 0170000;
   private static final int JOB_FLAG_MOUNT_ROOT = 1;
   private static final int JOB_FLAG_BIRTH_TIME = 2;
+private static final int JOB_FLAG_MAY_BE_MAPPED = 4;
 
-  static FileStatus readFrom(MemorySegment struct) {
+  /** {@code directory} holds the file. */
+  static FileStatus readFrom(MemorySegment struct, NativeDirectory directory) {
+    int mode = struct.get(JAVA_SHORT, 28) & 0xffff;
+    // Only a file system without a block device has the major number 0.
+    boolean mayBeMapped =
+        (mode & TYPE_MASK) == 0100000
+            && struct.get(JAVA_INT, 136) == 0
+            && directory.mayBeMapped(struct.get(JAVA_LONG, 136), readTime(struct, 64) > readTime(struct, 112));
     return new FileStatus(
-        struct.get(JAVA_SHORT, 28) & 0xffff,
+        mode,
         struct.get(JAVA_INT, 20),
         struct.get(JAVA_INT, 24),
         struct.get(JAVA_LONG, 136),
@@ -45,7 +55,7 @@ public record FileStatus(
         readTime(struct, 112),
         readTime(struct, 96),
         (struct.get(JAVA_INT, 0) & BIRTH_TIME_FIELD) == 0 ? 0 : readTime(struct, 80),
-        (struct.get(JAVA_LONG, 8) & ATTRIBUTE_MOUNT_ROOT) != 0);
+        (struct.get(JAVA_LONG, 8) & ATTRIBUTE_MOUNT_ROOT) != 0, mayBeMapped);
   }
 
   /** Reads the form in which a job's process sends a status. */
@@ -62,7 +72,7 @@ public record FileStatus(
         data.getLong(),
         data.getLong(),
         (flags & JOB_FLAG_BIRTH_TIME) == 0 ? 0 : data.getLong(),
-        (flags & JOB_FLAG_MOUNT_ROOT) != 0);
+        (flags & JOB_FLAG_MOUNT_ROOT) != 0, (flags & JOB_FLAG_MAY_BE_MAPPED) != 0);
   }
 
   private static long readTime(MemorySegment struct, long offset) {
@@ -123,5 +133,21 @@ public record FileStatus(
 
   public boolean isSameInode(@Nullable FileStatus other) {
     return other != null && device == other.device && inode == other.inode;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object object) {
+    return object instanceof FileStatus other
+        && isSameContent(other)
+        && ownerId == other.ownerId
+        && groupId == other.groupId
+        && changedNanos == other.changedNanos
+        && createdNanos == other.createdNanos
+        && isMountRoot == other.isMountRoot;
+  }
+
+  @Override
+  public int hashCode() {
+    return Long.hashCode(computeFingerprint(device));
   }
 }

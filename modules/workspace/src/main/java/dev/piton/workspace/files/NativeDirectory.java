@@ -1,5 +1,9 @@
 package dev.piton.workspace.files;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
@@ -28,7 +32,8 @@ final class NativeDirectory extends Directory {
   private static final int O_NONBLOCK = 04000;
   private static final int O_DIRECTORY = IS_ARM ? 040000 : 0200000;
   private static final int O_NOFOLLOW = IS_ARM ? 0100000 : 0400000;
-  private static final int O_CLOEXEC = 02000000;
+  private static final int O_NOATIME = 01000000;
+private static final int O_CLOEXEC = 02000000;
   private static final int O_PATH = 010000000;
   private static final int AT_FDCWD = -100;
   private static final int AT_SYMLINK_NOFOLLOW = 0x100;
@@ -43,11 +48,21 @@ final class NativeDirectory extends Directory {
   private static final int FSXATTR_BYTES = 28;
   private static final int FSXATTR_PROJECT_OFFSET = 12;
   private static final int MAX_XATTR_BYTES = 64 << 10;
+  private static final int STATFS_BYTES = 120;
+  private static final int STATFS_FLAGS_OFFSET = 80;
+  private static final long TMPFS_MAGIC = 0x01021994;
+  private static final long ST_NOATIME = 1024;
   private static final int BUFFER_BYTES = 4096;
   private static final int DIRENT_LENGTH_OFFSET = 16;
   private static final int DIRENT_NAME_OFFSET = 19;
 
+  /** Which files of a file system a memory mapping can change without a trace. */
+  private enum MappedFiles { NONE, ACCESSED, ALL }
+
   private final SystemCalls calls;
+
+  /** By device, and shared with the parent. A device's number is reused, so it is not static. */
+  private final Map<Long, MappedFiles> mappedFiles;
   private int descriptor;
   private boolean wasListed;
   private @Nullable Directory syncView;
@@ -57,6 +72,7 @@ final class NativeDirectory extends Directory {
       SystemCalls calls, @Nullable Directory parent, String name, int descriptor) {
     super(parent, name);
     this.calls = calls;
+this.mappedFiles = parent instanceof NativeDirectory above ? above.mappedFiles : new ConcurrentHashMap<>();
     this.descriptor = descriptor;
   }
 
@@ -103,7 +119,12 @@ final class NativeDirectory extends Directory {
 
   @Override
   public @Nullable OpenFile findFile(String name) {
-    int result = invokeAt(Call.OPENAT, name, O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC, 0);
+    // An access would count for FileStatus.mayBeMapped. Only the owner may avoid it.
+    int flags = O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC;
+    int result = invokeAt(Call.OPENAT, name, flags | O_NOATIME, 0);
+    if (result == -Errno.EPERM) {
+      result = invokeAt(Call.OPENAT, name, flags, 0);
+    }
     return isNoFile(result) ? null : new NativeFile(this, name, checkResult("open", name, result));
   }
 
@@ -151,7 +172,7 @@ final class NativeDirectory extends Directory {
               FileStatus.BASIC_FIELDS,
               struct.address());
       return checkResultExcept(Errno.ENOENT, "stat", name, result)
-          ? FileStatus.readFrom(struct)
+          ? FileStatus.readFrom(struct, this)
           : null;
     }
   }
@@ -166,6 +187,22 @@ final class NativeDirectory extends Directory {
     }
     names.sort(Utf8.ORDER);
     return names;
+  }
+
+  /** Returns {@link FileStatus#mayBeMapped} for a regular file in this directory. */
+  boolean mayBeMapped(long device, boolean wasAccessed) {
+    MappedFiles files = mappedFiles.computeIfAbsent(device, _ -> readMappedFiles());
+    return files == MappedFiles.ALL || (files == MappedFiles.ACCESSED && wasAccessed);
+  }
+
+  private MappedFiles readMappedFiles() {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment struct = arena.allocate(STATFS_BYTES, Long.BYTES);
+      if (calls.invoke(Call.FSTATFS, descriptor, struct.address(), 0, 0, 0) < 0 || struct.get(JAVA_LONG, 0) != TMPFS_MAGIC) {
+        return MappedFiles.NONE;
+      }
+      return (struct.get(JAVA_LONG, STATFS_FLAGS_OFFSET) & ST_NOATIME) != 0 ? MappedFiles.ALL : MappedFiles.ACCESSED;
+    }
   }
 
   /** {@code expected} is the encoding of {@link ExpectedChildren}. */
@@ -188,8 +225,8 @@ final class NativeDirectory extends Directory {
             < 0) {
           return Outcome.DIFFERENT;
         }
-        FileStatus status = FileStatus.readFrom(buffer);
-        if (status.isMountRoot() || status.computeFingerprint(fields.getLong(0)) != fingerprint) {
+        FileStatus status = FileStatus.readFrom(buffer, this);
+        if (status.isMountRoot() || status.mayBeMapped() || status.computeFingerprint(fields.getLong(0)) != fingerprint) {
           return Outcome.DIFFERENT;
         }
         while (expected[offset] != 0) {

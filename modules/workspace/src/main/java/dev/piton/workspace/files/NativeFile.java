@@ -8,7 +8,10 @@ import java.lang.foreign.MemorySegment;
 
 /** A file that this process has open. */
 final class NativeFile extends OpenFile {
-  private final NativeDirectory directory;
+  /** SYNC_FILE_RANGE_WAIT_BEFORE and SYNC_FILE_RANGE_WRITE. */
+private static final int WRITEBACK_FLAGS = 1 | 2;
+
+private final NativeDirectory directory;
   private final String name;
   private int descriptor;
   private long writtenBytes;
@@ -54,6 +57,11 @@ final class NativeFile extends OpenFile {
         file.sync();
       }
     });
+  }
+
+  @Override
+  public void startWriteback() {
+    var _ = directory.getCalls().invoke(Call.SYNC_FILE_RANGE, descriptor, 0, 0, WRITEBACK_FLAGS, 0);
   }
 
   @Override

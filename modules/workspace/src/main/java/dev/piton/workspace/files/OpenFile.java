@@ -41,4 +41,10 @@ public abstract sealed class OpenFile extends InputStream permits NativeFile, Re
   /** Reports a failure, because network file systems defer write errors until here. */
   @Override
   public abstract void close();
+
+  /**
+   * Starts to write the dirty pages of a local file, so that the next write through a memory mapping
+   * sets the file's times again.
+   */
+  public void startWriteback() {}
 }

@@ -27,7 +27,9 @@ public interface SystemCalls {
     RENAMEAT2,
     UNLINKAT,
     IOCTL,
-    GETEUID
+    GETEUID,
+FSTATFS,
+SYNC_FILE_RANGE
   }
 
   /** Returns the function's result, or the negated {@code errno}. Unused arguments are zero. */

@@ -1,5 +1,9 @@
 package dev.piton.workspace.scan;
 
+import dev.piton.model.FileMode;
+import dev.piton.workspace.files.OpenFile;
+import dev.piton.workspace.files.SystemCallException;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.workspace.files.Directory;
@@ -40,7 +44,7 @@ final class ContentVerifier implements AutoCloseable {
     if (!Inode.of(status).equals(entry.inode())) {
       fingerprints.addFingerprint(position, entry.fingerprint(), status);
     }
-    if (IndexEntry.computeFingerprint(status) == entry.fingerprint()) {
+    if (entry.isUnchangedAt(status)) {
       return;
     }
     LocalChange change =
@@ -68,15 +72,30 @@ final class ContentVerifier implements AutoCloseable {
 
   private void compareFile(
       Candidate candidate, @Nullable Directory parent, @Nullable FileStatus status) {
+    if (parent != null && status != null) {
+      startWriteback(candidate.entry(), parent, status);
+    }
     if (parent == null
         || status == null
         || !candidate.entry().matchesFile(parent, status, executableBit)) {
       changes.add(candidate.change());
-    } else if (status.changedNanos() < candidate.clockNanos()) {
+    } else if (status.changedNanos() < candidate.clockNanos() && IndexEntry.computeFingerprint(status) != candidate.entry().fingerprint()) {
       // The clock was read before the content. A write after that has a change time at or past the
       // clock, so it changes the fingerprint of any file whose change time is before the clock.
       fingerprints.addFingerprint(
           candidate.position(), IndexEntry.computeFingerprint(status), status);
+    }
+  }
+
+  /** Precedes the hashing. Otherwise a process that has a dirty page mapped could edit it unseen. */
+  private static void startWriteback(IndexEntry entry, Directory parent, FileStatus status) {
+    boolean isRegular = status.getFileMode() == FileMode.FILE || status.getFileMode() == FileMode.EXECUTABLE;
+    if (isRegular && !status.mayBeMapped() && status.sizeBytes() == entry.version().sizeBytes()) {
+      try (OpenFile file = parent.openFile(entry.path().getName())) {
+        file.startWriteback();
+      } catch (SystemCallException _) {
+        // The hashing reports a file that cannot be read.
+      }
     }
   }
 

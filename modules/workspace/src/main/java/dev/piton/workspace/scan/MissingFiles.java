@@ -83,6 +83,13 @@ public final class MissingFiles implements AutoCloseable {
    */
   public NavigableMap<RepositoryPath, RepositoryPath> findMoves(
       ScanResult scan, List<LocalChange> selected, Map<RepositoryPath, LocalChange> renameSources) {
+    NavigableMap<RepositoryPath, RepositoryPath> moves = MissingSubmodules.findMoves(workspace, scan, selected);
+    moves.putAll(findFileMoves(scan, selected, renameSources));
+    return moves;
+  }
+
+  private Map<RepositoryPath, RepositoryPath> findFileMoves(
+      ScanResult scan, List<LocalChange> selected, Map<RepositoryPath, LocalChange> renameSources) {
     Set<LocalChange> selectedChanges = new HashSet<>(selected);
     List<RepositoryPath> unselectedPaths =
         scan.changes().stream()
@@ -163,7 +170,7 @@ public final class MissingFiles implements AutoCloseable {
     }
   }
 
-  private static Map<RepositoryPath, RepositoryPath> readRecordedMoves(LockedWorkspace workspace) {
+  static Map<RepositoryPath, RepositoryPath> readRecordedMoves(LockedWorkspace workspace) {
     List<RepositoryPath> pairs = PathMarks.POSSIBLE_MOVES.readPaths(workspace);
     Map<RepositoryPath, RepositoryPath> moves = new HashMap<>();
     for (int index = 0; index + 1 < pairs.size(); index += 2) {
@@ -292,7 +299,7 @@ public final class MissingFiles implements AutoCloseable {
      */
     private void matchUnreadableDirectory() {
       boolean isOwned = file.status().ownerId() == workspace.getRoot().getEffectiveUserId();
-      if (isOwned || SkippedFile.isReused(file.status(), baseNanos)) {
+      if (isOwned || inodes.isReused(file.status())) {
         missingFiles.values().stream()
             .filter(missing -> isOwned ? !missing.isRenamed() : missing.removedDirectory() != null)
             .forEach(missing -> targets.putIfAbsent(missing.path(), file.path()));
@@ -351,7 +358,7 @@ public final class MissingFiles implements AutoCloseable {
     }
 
     private boolean isChangedSinceBase() {
-      return SkippedFile.isReused(file.status(), baseNanos)
+      return inodes.isReused(file.status())
           || (!file.hasPreservedTimes() && file.status().changedNanos() >= baseNanos);
     }
 
@@ -360,7 +367,7 @@ public final class MissingFiles implements AutoCloseable {
       return missing.hasNameOf(file)
           && missing.removedDirectory() != null
           && !file.path().equals(file.entry())
-          && SkippedFile.isReused(file.parentStatus(), baseNanos);
+          && inodes.isReused(file.parentStatus());
     }
 
     /**

@@ -1,5 +1,7 @@
 package dev.piton.workspace.scan;
 
+import dev.piton.model.MountStamp;
+
 import dev.piton.workspace.files.FileStatus;
 import dev.piton.workspace.files.SystemCallException;
 import dev.piton.workspace.state.IndexEntry;
@@ -27,10 +29,12 @@ final class RecordedInodes {
    */
   private final long workspaceCreatedNanos;
 
+  private final boolean isMount;
   private @Nullable Boolean isOnOverlay;
 
   RecordedInodes(LockedWorkspace workspace) {
     this.workspace = workspace;
+this.isMount = workspace.isMount();
     try {
       // On overlayfs, this write gives the metadata directory a birth time in the upper layer.
       var _ = workspace.readClockNanos();
@@ -49,6 +53,18 @@ final class RecordedInodes {
   /** Returns a time at which each tracked file had its recorded inode, or was found missing. */
   long getBaseNanos() {
     return stateStatus.changedNanos();
+  }
+
+  /** Returns whether the inode of {@code status} may have existed at {@link #getBaseNanos}. */
+  boolean predatesBase(FileStatus status) {
+    // A copy-up resets the birth time, but the number still names the mount's lower layer.
+    return status.createdNanos() <= getBaseNanos()
+        || (isMount && MountStamp.removeLayerBits(status.inode()) != status.inode());
+  }
+
+  /** Returns whether {@code status} is of an inode that predates the base, and has changed since. */
+  boolean isReused(FileStatus status) {
+    return predatesBase(status) && status.changedNanos() >= getBaseNanos();
   }
 
   /** {@code file} has the {@link #getKey} of the recorded inode, which may have been reused. */

@@ -16,6 +16,7 @@ import java.util.List;
  * @param exposedEntries every scanned entry with that mark, including directories and added files
  * @param skippedPaths the outermost untracked entries that are ignored or in a nested repository
  * @param gitParents the scanned directories that have a child {@code .git}
+ * @param emptyDirectories the untracked ones that are not ignored
  */
 public record ScanResult(
     List<LocalChange> changes,
@@ -25,7 +26,7 @@ public record ScanResult(
     List<RepositoryPath> exposedPaths,
     List<ExposedEntry> exposedEntries,
     List<RepositoryPath> skippedPaths,
-    List<RepositoryPath> gitParents) {
+    List<RepositoryPath> gitParents, List<RepositoryPath> emptyDirectories) {
   public ScanResult withChanges(List<LocalChange> newChanges) {
     return new ScanResult(
         newChanges,
@@ -35,7 +36,7 @@ public record ScanResult(
         exposedPaths,
         exposedEntries,
         skippedPaths,
-        gitParents);
+        gitParents, emptyDirectories);
   }
 
   /** Returns the part of this result at or below {@code paths}. */
@@ -55,6 +56,6 @@ public record ScanResult(
         exposedPaths.stream().filter(selection::contains).toList(),
         exposedEntries.stream().filter(entry -> selection.contains(entry.path())).toList(),
         skippedPaths.stream().filter(selection::contains).toList(),
-        gitParents.stream().filter(selection::contains).toList());
+        gitParents.stream().filter(selection::contains).toList(), emptyDirectories.stream().filter(selection::contains).toList());
   }
 }

@@ -118,12 +118,9 @@ record SkippedFile(
     return new LocalChange(path, null, status.getFileMode(), status.sizeBytes(), 0);
   }
 
-  /** Returns whether {@code status} is of an inode that predates {@code timeNanos}, and changed. */
-  static boolean isReused(FileStatus status, long timeNanos) {
-    return status.createdNanos() <= timeNanos && status.changedNanos() >= timeNanos;
-  }
+  
 
-  /**
+/**
    * Returns whether this file was created at its path after {@code baseNanos}, when every tracked
    * file existed. A rename updates the change time alone.
    */

@@ -88,7 +88,7 @@ public final class WorkspaceScanner {
             new ArrayList<>(),
             new ArrayList<>(),
             new ArrayList<>(),
-            exposed.getEntries(),
+            exposed.getEntries(), new ArrayList<>(),
             new ArrayList<>(),
             new ArrayList<>());
     this.forcesDirectories = forcesDirectories;
@@ -277,6 +277,7 @@ public final class WorkspaceScanner {
     FileMode mode = status == null ? null : status.getFileMode();
     if (mode == FileMode.DIRECTORY && entry.version().mode() == FileMode.SUBMODULE) {
       skipEntry();
+      scanSubmodule(scope, entry);
     } else if (status == null || mode == null || mode == FileMode.DIRECTORY) {
       reportDeletion(entry);
       scanUntracked(scope, name);
@@ -369,7 +370,25 @@ public final class WorkspaceScanner {
         isNew
             ? names.stream().anyMatch(Layout::isRepositoryMetadata)
             : Layout.isCheckoutRoot(child, names);
+    if (isNew && names.isEmpty()) {
+      result.emptyDirectories().add(path);
+    }
     scanDirectory(parent.enterChild(child, path, isRoot), names);
+  }
+
+  /** A file that is forced or conflicts in a submodule's directory replaces the submodule. */
+  private void scanSubmodule(Scope parent, IndexEntry entry) {
+    RepositoryPath path = entry.path();
+    if (parent.forced == null || parent.forced.getChild(path.getName()) == null || MountedFiles.isWholeDirectory(entry)) {
+      return;
+    }
+    int earlierCount = result.changes().size();
+    try (Directory child = parent.directory.openDirectory(path.getName())) {
+      scanDirectory(parent.enterChild(child, path, true), child.listNames());
+    }
+    if (result.changes().size() > earlierCount) {
+      result.changes().add(new LocalChange(path, entry.version(), null, 0, 0));
+    }
   }
 
   private void reportAddition(RepositoryPath path, FileStatus status, boolean isCheckedOut) {

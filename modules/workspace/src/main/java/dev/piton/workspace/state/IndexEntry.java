@@ -40,14 +40,17 @@ public record IndexEntry(RepositoryPath path, FileVersion version, long fingerpr
 
   /** Returns whether the fingerprint, of either kind, is that of {@code status}. */
   boolean matchesStatus(FileStatus status) {
-    return fingerprint == computeFingerprint(status)
-        || fingerprint == computeContentFingerprint(status);
+    return isUnchangedAt(status) || fingerprint == computeContentFingerprint(status);
+  }
+
+  /** Returns whether {@code status} alone shows that the file still has this version. */
+  public boolean isUnchangedAt(FileStatus status) {
+    return fingerprint == computeFingerprint(status) && !status.mayBeMapped();
   }
 
   /** Returns whether the file {@code path().getName()} with {@code status} has this version. */
   public boolean matchesFile(Directory directory, FileStatus status, ExecutableBit executableBit) {
-    return fingerprint == computeFingerprint(status)
-        || (hasModeAndSizeOf(status, executableBit)
+    return isUnchangedAt(status) || (hasModeAndSizeOf(status, executableBit)
             && FileVersion.compute(directory, path.getName(), status).blob().equals(version.blob()))
         || version.isSubstitutedBy(directory, path.getName(), status);
   }

@@ -72,7 +72,7 @@ public final class TreeListing {
 
   /** The status of a run of entries, which a comparison has already found unchanged. */
   private static final FileStatus UNREAD_DIRECTORY =
-      new FileStatus(0040000, 0, 0, 0, 0, 0, 0, 0, 0, false);
+      new FileStatus(0040000, 0, 0, 0, 0, 0, 0, 0, 0, false, false);
 
   private final Directory root;
 
