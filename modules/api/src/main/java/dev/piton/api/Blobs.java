@@ -47,7 +47,7 @@ public final class Blobs {
           repository,
           wants,
           chunk -> {
-            byte[] content = chunk.decode();
+            byte[] content = repository.decodeContent(chunk);
             long start = position.getAndAdd(content.length);
             int from = (int) Math.max(0, offset - start);
             try {
@@ -64,7 +64,7 @@ public final class Blobs {
   /** Returns the whole content. The caller bounds the blob's size. */
   public static byte[] readBytes(Repository repository, BlobRef blob) {
     if (blob.manifest() == null) {
-      return repository.readObject(blob.id()).decode();
+      return repository.decodeContent(repository.readObject(blob.id()));
     }
     ByteArrayOutputStream output = new ByteArrayOutputStream(Math.toIntExact(blob.sizeBytes()));
     try {

@@ -1,5 +1,7 @@
 package dev.piton.client;
 
+import dev.piton.model.Digest;
+
 import dev.piton.api.Blame;
 import dev.piton.api.BlameBatch;
 import dev.piton.api.Caller;
@@ -194,6 +196,20 @@ public class HttpRepository implements Repository, FeedSource {
             return objectCount;
           }
         });
+  }
+
+  /** A fetch passes a cache's copy on unverified, but this read makes the cache verify and replace it. */
+  @Override
+  public void decodeContent(StoredObject object, byte[] output, int offset) {
+    try {
+      object.decode(output, offset);
+    } catch (CorruptDataException e) {
+      byte[] content = object.id() instanceof BlobId id ? router.exchange(Call.ofGet("/v1/blobs/" + id, Call.Kind.FETCH)) : null;
+      if (content == null || content.length != object.getSizeBytes() || !Digest.compute(content).equals(object.id().digest())) {
+        throw e;
+      }
+      System.arraycopy(content, 0, output, offset, content.length);
+    }
   }
 
   /** Does not resume, because only the reader knows which sequence it has applied. */

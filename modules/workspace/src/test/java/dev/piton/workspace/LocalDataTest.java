@@ -1,5 +1,7 @@
 package dev.piton.workspace;
 
+import java.nio.file.attribute.FileTime;
+
 import java.util.stream.IntStream;
 import java.io.UncheckedIOException;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -304,6 +306,40 @@ repository.replaceFiles(Map.of("app/a", "file:new", "app/b", "file:new"));
     } finally {
       TestFiles.deleteTree(parent);
       parent = diskDirectory;
+    }
+  }
+
+  @Test
+  void editDuringACheckoutThatKeepsSizeAndTimeIsAChange() throws IOException {
+    Path file = getRoot().resolve("app/kept");
+    boolean wasReached = true;
+    for (int renameIndex = 0; wasReached; renameIndex++) {
+      checkOut(Map.of("app/a", "file:old", "app/b", "file:old", "app/kept", "file:old"));
+      waitForClockTick();
+      repository.replaceFiles(Map.of("app/a", "file:new", "app/b", "file:new", "app/kept", "file:old"));
+      AtomicInteger remainingCount = new AtomicInteger(renameIndex);
+      checkOutMain(
+          false,
+          false,
+          (call, first, second, third, fourth, fifth) -> {
+            if (call == SystemCalls.Call.RENAMEAT2 && remainingCount.getAndDecrement() == 0) {
+              editKeepingTime(file);
+            }
+            return SystemCalls.getNative().invoke(call, first, second, third, fourth, fifth);
+          });
+      wasReached = remainingCount.get() < 0;
+
+      assertThat(listChanges()).as("rename=%d", renameIndex).hasSize(wasReached ? 1 : 0);
+    }
+  }
+
+  private void editKeepingTime(Path file) {
+    try {
+      waitForClockTick(file);
+      FileTime modifiedTime = Files.getLastModifiedTime(file);
+      Files.setLastModifiedTime(Files.writeString(file, "Xld"), modifiedTime);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 }

@@ -48,7 +48,7 @@ public final class BlobPrefetcher {
       fetchBatch(blob);
     }
     StoredObject object = batch.get(blob.id());
-    return object != null ? object.decode() : Blobs.readBytes(repository, blob);
+    return object != null ? repository.decodeContent(object) : Blobs.readBytes(repository, blob);
   }
 
   private void fetchBatch(BlobRef first) {

@@ -1,5 +1,13 @@
 package dev.piton.workspace.checkout;
 
+import dev.piton.workspace.files.MemoryCharge;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+import java.util.stream.StreamSupport;
+import java.util.Spliterator;
+import java.util.Spliterators;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.model.FileMode;
@@ -53,82 +61,41 @@ final class FileLinks {
   }
 
   /**
-   * Adds to {@code output} those of {@code entries} that are files in {@code staging}, as {@link
-   * IndexEntry#withContentStatus} identifies them. Returns a time after their last modification.
+   * Adding and removing a link, or a rename, changes a file's status, so its fingerprint is taken
+   * again. That hides an edit which restored the modification time, so each file is hashed. {@code
+   * clockNanos} follows the last modification of {@code entries}.
    */
-  static long identifyFiles(
-      LockedWorkspace workspace, Directory staging, EntrySpool entries, EntrySpool output) {
-    if (entries.getCount() == 0) {
-      return Long.MIN_VALUE;
+  static void refreshFingerprints(LockedWorkspace published, Iterator<IndexEntry> entries, long clockNanos) {
+    if (!entries.hasNext()) {
+      return;
     }
-    long clockNanos = workspace.readClockNanos();
-    visitStatuses(
-        staging, entries, (entry, status) -> output.appendEntry(entry.withContentStatus(status)));
-    return workspace.awaitClockAfter(clockNanos);
-  }
-
-  private static void visitStatuses(
-      Directory root, Iterable<IndexEntry> entries, BiConsumer<IndexEntry, FileStatus> visitor) {
-    EntrySpool.forEachBatch(
-        entries,
-        batch -> {
-          Map<RepositoryPath, FileStatus> statuses =
-              FileStatuses.readAll(root, batch.stream().map(IndexEntry::path).toList());
-          for (IndexEntry entry : batch) {
-            FileStatus status = statuses.get(entry.path());
-            if (status != null && !status.isDirectory()) {
-              visitor.accept(entry, status);
-            }
+    Iterator<IndexEntry> unverified =
+        Stream.generate(() -> entries.hasNext() ? entries.next() : null)
+            .takeWhile(Objects::nonNull)
+            .map(entry -> new IndexEntry(requireNonNull(entry).path(), entry.version()))
+            .iterator();
+    rewriteIndex(
+        published,
+        clockNanos,
+        visitor -> {
+          try (var _ = MemoryCharge.openScope()) {
+            TreeListing.scanFiles(
+                published.getRoot(),
+                published.getExecutableBit(),
+                unverified,
+                _ -> false,
+                file -> {
+                  FileStatus status = file.getStatus();
+                  if (status != null && file.isUnchanged() && !file.getEntry().version().isSubtree()) {
+                    visitor.accept(file.getEntry(), status);
+                  }
+                },
+                (_, _) -> {});
           }
         });
   }
 
-  /**
-   * Adding and removing a link changes a file's status, so its fingerprint is taken again. {@code
-   * entries} are from a scan that began at {@code startNanos}.
-   */
-  static void refreshFingerprints(
-      LockedWorkspace published, Iterator<IndexEntry> entries, long startNanos) {
-    if (entries.hasNext()) {
-      rewriteIndex(
-          published,
-          startNanos,
-          visitor ->
-              TreeListing.visitFiles(
-                  published.getRoot(),
-                  published.getExecutableBit(),
-                  entries,
-                  file -> {
-                    FileStatus status = file.getStatus();
-                    if (status != null
-                        && file.isUnchanged()
-                        && !file.getEntry().version().isSubtree()) {
-                      visitor.accept(file.getEntry(), status);
-                    }
-                  }));
-    }
-  }
-
-  /** As above, for the results of {@link #identifyFiles} after their rename. */
-  static void refreshScatteredFingerprints(
-      LockedWorkspace published, EntrySpool entries, long clockNanos) {
-    if (entries.getCount() > 0) {
-      rewriteIndex(
-          published,
-          clockNanos,
-          visitor ->
-              visitStatuses(
-                  published.getRoot(),
-                  entries,
-                  (entry, status) -> {
-                    if (entry.withContentStatus(status).equals(entry)) {
-                      visitor.accept(entry, status);
-                    }
-                  }));
-    }
-  }
-
-  /** {@code files} passes each unchanged file to its argument, in order. */
+/** {@code files} passes each unchanged file to its argument, in order. */
   private static void rewriteIndex(
       LockedWorkspace published,
       long clockNanos,

@@ -205,16 +205,15 @@ final class WorkspaceReuse {
       planner.expandPlan(RepositoryPath.ROOT);
     }
     try (Transaction transaction = new Transaction(workspace);
-        EntrySpool staged = new EntrySpool(workspace, "staged");
+        
         EntrySpool relinked = new EntrySpool(workspace, "missing")) {
       EntrySpool.forEachBatch(
           plan.incoming, batch -> transaction.prepareParents(batch.stream().map(IndexEntry::path)));
       stager.stageFiles(transaction.getStaging(), List.of());
-      long stagedNanos =
-          scope == null
-              ? startNanos
-              : FileLinks.identifyFiles(workspace, transaction.getStaging(), plan.incoming, staged);
-      transaction.prepareIntent(
+      boolean refreshesIncoming = scope != null && plan.incoming.getCount() > 0;
+      long stagedNanos = refreshesIncoming ? workspace.awaitClockAfter(workspace.readClockNanos()) : startNanos;
+
+transaction.prepareIntent(
           plan.isWritable() && !planner.getUntracked().overlapsIncoming(),
           writer -> plan.outgoing.forEach(writer::appendEntry));
       EntrySpool linked = unplannedLinks != null ? unplannedLinks : plan.linked;
@@ -241,7 +240,9 @@ final class WorkspaceReuse {
       } else {
         transaction.applyIntent();
       }
-      FileLinks.refreshScatteredFingerprints(workspace, staged, stagedNanos);
+      if (refreshesIncoming) {
+        FileLinks.refreshFingerprints(workspace, plan.incoming.iterator(), stagedNanos);
+      }
       if (stamp != null) {
         try {
           stamp.saveStamp(workspace);

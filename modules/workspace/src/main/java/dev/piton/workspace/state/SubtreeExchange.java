@@ -52,7 +52,7 @@ record SubtreeExchange(RepositoryPath path, long stagedInode) {
    */
   private boolean holdsNewFiles(Directory staging, Directory intent, ExecutableBit executableBit) {
     // The index and the state leave the intent only after the swap.
-    if (intent.findStatus(Layout.INDEX) == null) {
+    if (stagedInode == 0 || intent.findStatus(Layout.INDEX) == null) {
       return false;
     }
     boolean hasChange = false;
