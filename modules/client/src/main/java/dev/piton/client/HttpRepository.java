@@ -1,7 +1,5 @@
 package dev.piton.client;
 
-import dev.piton.model.Digest;
-
 import dev.piton.api.Blame;
 import dev.piton.api.BlameBatch;
 import dev.piton.api.Caller;
@@ -43,6 +41,7 @@ import dev.piton.model.BlobRef;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.CorruptDataException;
 import dev.piton.model.Decoder;
+import dev.piton.model.Digest;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.GitCommitId;
 import dev.piton.model.Manifest;
@@ -198,14 +197,22 @@ public class HttpRepository implements Repository, FeedSource {
         });
   }
 
-  /** A fetch passes a cache's copy on unverified, but this read makes the cache verify and replace it. */
+  /**
+   * A fetch passes a cache's copy on unverified, but this read makes the cache verify and replace
+   * it.
+   */
   @Override
   public void decodeContent(StoredObject object, byte[] output, int offset) {
     try {
       object.decode(output, offset);
     } catch (CorruptDataException e) {
-      byte[] content = object.id() instanceof BlobId id ? router.exchange(Call.ofGet("/v1/blobs/" + id, Call.Kind.FETCH)) : null;
-      if (content == null || content.length != object.getSizeBytes() || !Digest.compute(content).equals(object.id().digest())) {
+      byte[] content =
+          object.id() instanceof BlobId id
+              ? router.exchange(Call.ofGet("/v1/blobs/" + id, Call.Kind.FETCH))
+              : null;
+      if (content == null
+          || content.length != object.getSizeBytes()
+          || !Digest.compute(content).equals(object.id().digest())) {
         throw e;
       }
       System.arraycopy(content, 0, output, offset, content.length);

@@ -2,6 +2,8 @@ package dev.piton.mount;
 
 import dev.piton.api.ObjectSource;
 import dev.piton.api.Want;
+import dev.piton.model.BlobRef;
+import dev.piton.model.Manifest;
 import dev.piton.model.PathHash;
 import dev.piton.model.PathSelection;
 import dev.piton.model.RepositoryPath;
@@ -11,7 +13,9 @@ import dev.piton.model.TreeValue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 
@@ -38,6 +42,10 @@ final class FetchBatch {
   }
 
   final List<Want> wants = new ArrayList<>();
+
+  /** The chunks to fetch of each large file, whose manifest is among the wants. */
+  private final Map<BlobRef, Long> chunkCounts = new LinkedHashMap<>();
+
   final List<RepositoryPath> paths = new ArrayList<>();
   final List<PathHash> pathHashes = new ArrayList<>();
   private long costBytes;
@@ -63,7 +71,11 @@ final class FetchBatch {
           continue;
         }
       }
-      totalBytes += Math.min(costBytes, MAX_COST_BYTES);
+      if (item.value() instanceof TreeValue.File file && file.blob().manifest() != null) {
+        batch.chunkCounts.put(
+            file.blob(), Math.ceilDiv(MAX_TOTAL_BYTES - totalBytes, Manifest.CHUNK_BYTES));
+      }
+      totalBytes += costBytes;
       if (batch.addItem(item, costBytes)) {
         output.accept(batch);
         batch = new FetchBatch();
@@ -71,6 +83,21 @@ final class FetchBatch {
     }
     if (!batch.wants.isEmpty()) {
       output.accept(batch);
+    }
+  }
+
+  void loadObjects(ObjectSource objects) {
+    if (!wants.isEmpty()) {
+      objects.loadAhead(wants);
+    }
+    List<Want> chunks = new ArrayList<>();
+    chunkCounts.forEach((blob, count) ->
+        Manifest.decode(objects.readObject(blob.getFirstObject())).chunks().stream()
+            .limit(count)
+            .forEach(chunk -> chunks.add(new Want.Single(chunk))));
+    int groupSize = (int) (MAX_COST_BYTES / Manifest.CHUNK_BYTES);
+    for (int start = 0; start < chunks.size(); start += groupSize) {
+      objects.loadAhead(chunks.subList(start, Math.min(chunks.size(), start + groupSize)));
     }
   }
 
@@ -96,7 +123,7 @@ final class FetchBatch {
     return children;
   }
 
-  /** Returns whether the batch is full. Of a large file, only the manifest is fetched. */
+  /** Returns whether the batch is full. */
   private boolean addItem(Item item, long itemBytes) {
     switch (item.value()) {
       case TreeValue.Directory directory ->

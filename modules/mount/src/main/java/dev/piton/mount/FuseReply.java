@@ -7,14 +7,10 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes one message to the kernel at a time, as {@code linux/fuse.h} does. Not thread-safe. */
 final class FuseReply {
-  /** A constant time in the past. The ZIP format cannot store one before 1980. */
-  private static final long MODIFIED_SECONDS =
-      Instant.parse("2020-01-01T00:00:00Z").getEpochSecond();
 
   private static final int HEADER_BYTES = 16;
   private static final int ENTRY_BYTES = 128;
@@ -118,8 +114,8 @@ final class FuseReply {
     long changedNanos = node.getChangedNanos();
     buffer.putLong(node.getInodeNumber()).putLong(sizeBytes).putLong(Math.ceilDiv(sizeBytes, 512));
     buffer
-        .putLong(MODIFIED_SECONDS)
-        .putLong(MODIFIED_SECONDS)
+        .putLong(node.getModifiedSeconds())
+        .putLong(node.getModifiedSeconds())
         .putLong(changedNanos / NANOS_PER_SECOND);
     buffer.putInt(0).putInt(0).putInt((int) (changedNanos % NANOS_PER_SECOND));
     // mode, nlink, uid, gid, rdev, blksize and flags. One link of a directory means "unknown".

@@ -44,19 +44,6 @@ final class FuseSession {
   private static final int READER_COUNT =
       Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8);
 
-  /** Fails a read at its first need of the upstream, as admission control may. */
-  private static final class CacheOnlyContext implements RequestContext {
-    @Override
-    public Deadline getDeadline() {
-      return Deadline.after(TIMEOUT);
-    }
-
-    @Override
-    public void beginUpstreamWork() {
-      throw PitonException.overloaded("a read missed the cache");
-    }
-  }
-
   private final int device;
   private final ReaderTurns turns;
   private final NodeTable nodes;
@@ -195,14 +182,16 @@ final class FuseSession {
     }
     counters.missCount().increment();
     userCount.addAndGet(2);
-    Thread loader = Thread.startVirtualThread(() -> serveMiss(request));
-    Thread.startVirtualThread(() -> watchCaller(request, loader));
+    MissDeadline deadline = new MissDeadline(MISS_TIMEOUT, System::nanoTime);
+    Thread loader = Thread.startVirtualThread(() -> serveMiss(request, deadline));
+    Thread.startVirtualThread(() -> watchCaller(request, loader, deadline));
   }
 
   /** Lets a killed process exit. FUSE_INTERRUPT would not say whether its signal is fatal. */
-  private void watchCaller(FuseRequest request, Thread loader) {
+  private void watchCaller(FuseRequest request, Thread loader, MissDeadline deadline) {
     try (Arena arena = Arena.ofConfined()) {
       while (!loader.join(CALLER_POLL_INTERVAL)) {
+        deadline.recordProgress();
         if (Callers.isKilled(request.threadId())) {
           sendReply(request, new FuseReply(arena, 0), Libc.EINTR);
           return;
@@ -215,7 +204,7 @@ final class FuseSession {
     }
   }
 
-  private void serveMiss(FuseRequest request) {
+  private void serveMiss(FuseRequest request, MissDeadline deadline) {
     JobScheduler.Job job = jobs.getJob(request);
     job.setBlocked(true);
     try (Arena arena = Arena.ofConfined()) {
@@ -223,10 +212,7 @@ final class FuseSession {
       int errno = Libc.EIO;
       try {
         if (failedNodes.getIfPresent(request.nodeId()) == null) {
-          Deadline deadline = Deadline.after(MISS_TIMEOUT);
-          errno =
-              ScopedValue.where(RequestContext.CURRENT, () -> deadline)
-                  .call(() -> repeatUntilDeadline(request, job, reply, deadline));
+          errno = repeatUntilDeadline(request, job, reply, deadline);
         }
       } catch (RuntimeException e) {
         failedNodes.put(request.nodeId(), true);
@@ -244,15 +230,19 @@ final class FuseSession {
   }
 
   private int repeatUntilDeadline(
-      FuseRequest request, JobScheduler.Job job, FuseReply reply, Deadline deadline) {
+      FuseRequest request, JobScheduler.Job job, FuseReply reply, MissDeadline deadline) {
     while (true) {
       Source current = source.get();
       try {
         reply.clear();
-        current.prefetcher().fetchAround(nodes, request, job);
-        return handler.handleRequest(request, current, reply);
+        Deadline attemptDeadline = Deadline.after(deadline.getRemainingTime());
+        return ScopedValue.where(RequestContext.CURRENT, () -> attemptDeadline)
+            .call(() -> {
+              current.prefetcher().fetchAround(nodes, request, job);
+              return handler.handleRequest(request, current, reply);
+            });
       } catch (RuntimeException e) {
-        if (deadline.getRemainingNanos() < RETRY_DELAY.toNanos()
+        if (deadline.getRemainingTime().compareTo(RETRY_DELAY) < 0
             || (e instanceof PitonException error && error.getCode() == ErrorCode.REDACTED)) {
           throw e;
         }

@@ -1,12 +1,15 @@
 package dev.piton.mount;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.piton.model.Changeset;
-import dev.piton.model.TreeId;
-import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * <p>The changesets that follow a base are numbered. Each is a delta from the one whose number has
  * its last nonzero digit cleared, as in a Fenwick tree. So most deltas span a few changesets, and
  * no mount has more deltas than the numbers have digits.
+ *
+ * <p>Every lower layer is a landed ancestor of the mounted changeset, so whatever history keeps
+ * that changeset keeps its layers.
  */
 final class LayerPlanner {
   static final int MAX_LAYER_COUNT = 5;
@@ -32,19 +38,34 @@ final class LayerPlanner {
   private static final int MAX_RETAINED_COUNT = 24;
 
   /**
-   * @param number 0 for a base
-   * @param sequence for a draft, that of the layer that it follows
+   * A landed changeset, whose ancestors on its branch are those with a lower number.
+   *
+   * @param branch null for main
    */
-  private record Layer(View view, @Nullable Layer below, int number, long sequence) {
-    long getBaseSequence() {
-      return below == null ? sequence : below.getBaseSequence();
+  record Position(@Nullable String branch, long number) {
+    boolean isAtOrBefore(@Nullable Position other) {
+      return other != null && Objects.equals(branch, other.branch) && number <= other.number;
+    }
+  }
+
+  /**
+   * @param number 0 for a base
+   * @param position null unless other layers may lie over this one
+   */
+  private record Layer(View view, @Nullable Layer below, int number, @Nullable Position position) {
+    long getBaseNumber() {
+      return below == null ? requireNonNull(position).number() : below.getBaseNumber();
+    }
+
+    Stream<Layer> streamLayers() {
+      return Stream.iterate(this, Objects::nonNull, Layer::below);
     }
   }
 
   private final Consumer<View> evictionListener;
 
   /** From the least to the most recently used. */
-  private final SequencedMap<TreeId, Layer> layers = new LinkedHashMap<>();
+  private final SequencedMap<View, Layer> layers = new LinkedHashMap<>();
 
   /** {@code evictionListener} gets each view that later mounts are unlikely to use. */
   LayerPlanner(Consumer<View> evictionListener) {
@@ -59,29 +80,46 @@ final class LayerPlanner {
     return Math.clamp(fileCount / FILES_PER_DELTA_CHANGESET, 16, 1000);
   }
 
-  /** Returns the views from the top layer down. The base is within {@code maxDistance}. */
-  synchronized List<View> planLayers(Changeset changeset, long maxDistance) {
-    Layer top = layers.get(changeset.root());
-    List<View> views = new ArrayList<>();
-    // A layer is used after those above it, and so outlives them.
-    for (Layer layer = top != null ? top : createLayer(changeset, maxDistance);
-        layer != null;
-        layer = layer.below()) {
-      views.add(layer.view());
-      layers.putLast(layer.view().tree(), layer);
-    }
-    while (layers.size() > MAX_RETAINED_COUNT) {
-      evictionListener.accept(layers.pollFirstEntry().getValue().view());
-    }
-    return views;
+  /**
+   * Returns the views from the top layer down. The base is within {@code maxDistance}.
+   *
+   * @param ancestor the newest landed changeset at or before {@code changeset}; null if it is
+   *     unknown
+   */
+  synchronized List<View> planLayers(
+      Changeset changeset, @Nullable Position ancestor, long maxDistance) {
+    Layer top =
+        layers.sequencedValues().reversed().stream()
+            .flatMap(Layer::streamLayers)
+            .filter(layer -> layer.view().tree().equals(changeset.root()))
+            .filter(layer ->
+                layer.below() == null
+                    || requireNonNull(layer.below().position()).isAtOrBefore(ancestor))
+            .findFirst()
+            .orElseGet(
+                () -> createLayer(changeset, ancestor, findNearestLayer(ancestor, maxDistance)));
+    return useLayers(top);
   }
 
-  private Layer createLayer(Changeset changeset, long maxDistance) {
-    Long ownSequence = changeset.sequence();
-    Layer previous = findNearestLayer(ownSequence, maxDistance);
-    long sequence = ownSequence != null ? ownSequence : previous != null ? previous.sequence() : 0;
+  /** As {@link #planLayers}, with one layer that needs no other changeset. */
+  synchronized List<View> planWholeView(Changeset changeset, @Nullable Position ancestor) {
+    return useLayers(createLayer(changeset, ancestor, null));
+  }
+
+  private List<View> useLayers(Layer top) {
+    // A layer is used after those above it, and so outlives them.
+    top.streamLayers().forEach(layer -> layers.putLast(layer.view(), layer));
+    while (layers.size() > MAX_RETAINED_COUNT) {
+      evictionListener.accept(layers.pollFirstEntry().getKey());
+    }
+    return top.streamLayers().map(Layer::view).toList();
+  }
+
+  private static Layer createLayer(
+      Changeset changeset, @Nullable Position ancestor, @Nullable Layer previous) {
+    Position position = changeset.isDraft() ? null : ancestor;
     if (previous == null || previous.number() + 1 == CHANGESETS_PER_BASE) {
-      return new Layer(new View(changeset.root(), null), null, 0, sequence);
+      return new Layer(new View(changeset.root(), null), null, 0, position);
     }
     int number = previous.number() + 1;
     int span = RADIX;
@@ -92,25 +130,14 @@ final class LayerPlanner {
     while (below.number() > number - number % span && below.below() != null) {
       below = below.below();
     }
-    return new Layer(new View(changeset.root(), below.view().tree()), below, number, sequence);
+    return new Layer(new View(changeset.root(), below.view().tree()), below, number, position);
   }
 
-  /** A draft has no sequence, and is most likely near the newest changeset. */
-  private @Nullable Layer findNearestLayer(@Nullable Long sequence, long maxDistance) {
-    Layer nearest = null;
-    long minDistance = Long.MAX_VALUE;
-    for (Layer layer : layers.values()) {
-      if (sequence != null && Math.abs(sequence - layer.getBaseSequence()) > maxDistance) {
-        continue;
-      }
-      long distance = sequence == null ? -layer.sequence() : Math.abs(sequence - layer.sequence());
-      // Among equals, a landed changeset has a lower number than the drafts that follow it.
-      if (distance < minDistance
-          || (distance == minDistance && nearest != null && layer.number() < nearest.number())) {
-        nearest = layer;
-        minDistance = distance;
-      }
-    }
-    return nearest;
+  private @Nullable Layer findNearestLayer(@Nullable Position ancestor, long maxDistance) {
+    return layers.values().stream()
+        .filter(layer -> layer.position() != null && layer.position().isAtOrBefore(ancestor))
+        .filter(layer -> requireNonNull(ancestor).number() - layer.getBaseNumber() <= maxDistance)
+        .max(Comparator.comparingLong(layer -> requireNonNull(layer.position()).number()))
+        .orElse(null);
   }
 }

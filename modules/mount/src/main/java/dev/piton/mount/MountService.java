@@ -40,6 +40,7 @@ public final class MountService {
   private static final Logger LOG = LoggerFactory.getLogger(MountService.class);
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
   private static final Duration POLICY_INTERVAL = Duration.ofMillis(500);
+  private static final Duration RESUME_INTERVAL = Duration.ofSeconds(2);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(11);
 
   /** Without a spare core, reading ahead only adds the files that the job would have skipped. */
@@ -81,7 +82,8 @@ public final class MountService {
 
   /** Serves from {@code objects} from now on, beginning with the mounts of an earlier process. */
   public void serveObjects(ObjectSource objects) {
-    source = new Source(new TreeFileSystem(objects), new Prefetcher(objects));
+    source =
+        new Source(new TreeFileSystem(objects), new Prefetcher(objects), new LowerLayers(objects));
     // The bases may belong to a history that a restore has replaced.
     planner = new LayerPlanner(this::dropView);
     if (Files.exists(helperSocket)) {
@@ -103,7 +105,7 @@ public final class MountService {
       byte[] workspaceState) {
     long maxDistance =
         LayerPlanner.computeMaxDistance(getSource().files().countFiles(changeset.root()));
-    List<View> layers = planner.planLayers(changeset, maxDistance);
+    List<View> layers = getSource().lowerLayers().planLayers(planner, changeset, maxDistance);
     getSource().prefetcher().startDifferenceFetch(changeset, maxDistance);
     HelperConnection.Reply reply = callHelper(HelperConnection.MOUNT, job, layers, workspaceState);
     owners.recordOwner(reply.mountName(), Caller.CURRENT.orElse(Caller.SELF));
@@ -117,7 +119,9 @@ public final class MountService {
               expectedValues,
               List.of(current, layers.getLast()),
               readers,
-              READS_AHEAD ? paths -> readAhead(layers, paths) : _ -> {});
+              READS_AHEAD
+                  ? paths -> readAhead(layers, paths)
+                  : _ -> getSource().lowerLayers().tryLoadObjects(layers));
     }
     return !reply.isResumed();
   }
@@ -192,13 +196,18 @@ public final class MountService {
     return HelperConnection.connect(helperSocket);
   }
 
+  /** A helper that is stalled, or still serves the previous process, accepts a later attempt. */
   private void resumeSession() {
-    try {
-      openSession(false);
-    } catch (ConnectException _) {
-      // No helper runs, so there are no mounts to resume.
-    } catch (IOException | MountException e) {
-      LOG.warn("cannot serve mounts: {}", e.getMessage());
+    while (true) {
+      try {
+        openSession(false);
+        return;
+      } catch (ConnectException _) {
+        return; // No helper runs, so there are no mounts to resume.
+      } catch (IOException | MountException e) {
+        LOG.warn("cannot serve mounts: {}", e.getMessage());
+        Deadline.after(RESUME_INTERVAL).sleepUntilExpired();
+      }
     }
   }
 
@@ -283,6 +292,7 @@ public final class MountService {
       LOG.warn("the mount helper has ended: {}", e.getMessage());
     } finally {
       endSession(ownSession);
+      executor.execute(this::resumeSession);
     }
   }
 

@@ -8,6 +8,7 @@ import dev.piton.model.ManifestId;
 import dev.piton.model.MountStamp;
 import dev.piton.model.PathHash;
 import dev.piton.model.TreeId;
+import java.time.Instant;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,13 @@ record Node(
     long sizeBytes,
     long parentId) {
   static final long ROOT_ID = 1;
+
+  /** The ZIP format cannot store a time before 1980, in any time zone. */
+  private static final long MIN_MODIFIED_SECONDS =
+      Instant.parse("1981-01-01T00:00:00Z").getEpochSecond();
+
+  private static final long MAX_MODIFIED_SECONDS =
+      Instant.parse("2020-01-01T00:00:00Z").getEpochSecond();
 
   /** The order is stored in the {@link NodeTable}. */
   enum Type {
@@ -73,6 +81,12 @@ record Node(
   /** Unlike a node id, it survives the inode's eviction. */
   long getInodeNumber() {
     return MountStamp.computeInode(path, content);
+  }
+
+  /** A hash of the content, since tools identify a file's version by its size and this time. */
+  long getModifiedSeconds() {
+    return MIN_MODIFIED_SECONDS
+        + Math.floorMod(content.word3(), MAX_MODIFIED_SECONDS - MIN_MODIFIED_SECONDS);
   }
 
   long getChangedNanos() {

@@ -141,7 +141,7 @@ final class Prefetcher {
   }
 
   private void queueBatch(FetchBatch batch, Job job, Consumer<List<RepositoryPath>> listener) {
-    FutureTask<Boolean> fetch = new FutureTask<>(() -> fetchWants(batch.wants));
+    FutureTask<Boolean> fetch = new FutureTask<>(() -> tryRun(() -> batch.loadObjects(objects)));
     Runnable task =
         () -> {
           if (!fetch.isDone()) {

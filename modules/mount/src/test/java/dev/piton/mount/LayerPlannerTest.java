@@ -8,8 +8,10 @@ import dev.piton.model.Digest;
 import dev.piton.model.FileList;
 import dev.piton.model.TreeId;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -19,9 +21,14 @@ class LayerPlannerTest {
   private final Set<View> cachedViews = new HashSet<>();
   private final LayerPlanner planner = new LayerPlanner(cachedViews::remove);
 
+  private final Map<TreeId, Long> firstSequences = new HashMap<>();
   private long fileCount = 3_000_000;
 
-  private List<View> planAndCheck(@Nullable Long sequence, String content) {
+  private List<View> planAndCheck(long sequence, String content) {
+    return planAndCheck(sequence, sequence, content);
+  }
+
+  private List<View> planAndCheck(@Nullable Long sequence, long ancestorSequence, String content) {
     TreeId root = new TreeId(Digest.compute(content.getBytes(UTF_8)));
     List<View> views =
         planner.planLayers(
@@ -31,7 +38,15 @@ class LayerPlannerTest {
                 root,
                 Changeset.GENESIS.description(),
                 FileList.EMPTY),
+            new LayerPlanner.Position(null, ancestorSequence),
             LayerPlanner.computeMaxDistance(fileCount));
+    if (sequence != null) {
+      firstSequences.merge(root, sequence, Math::min);
+    }
+    assertThat(views.subList(1, views.size()))
+        .as("the lower layers are landed ancestors")
+        .allMatch(
+            view -> firstSequences.getOrDefault(view.tree(), Long.MAX_VALUE) <= ancestorSequence);
     assertThat(views).hasSizeBetween(1, LayerPlanner.MAX_LAYER_COUNT).doesNotHaveDuplicates();
     assertThat(views.getFirst().tree()).isEqualTo(root);
     for (int index = 0; index < views.size(); index++) {
@@ -72,7 +87,8 @@ class LayerPlannerTest {
       long sequence =
           kind == 0 ? random.nextLong(tip) : kind < 4 ? tip - random.nextInt(20) : ++tip;
       // A revert repeats an earlier tree.
-      planAndCheck(kind == 9 ? null : sequence, "tree" + (kind == 8 ? sequence - 3 : sequence));
+      planAndCheck(
+          kind == 9 ? null : sequence, sequence, "tree" + (kind == 8 ? sequence - 3 : sequence));
     }
   }
 }

@@ -8,6 +8,7 @@ import dev.piton.api.JobScheduler;
 import dev.piton.api.JobScheduler.Job;
 import dev.piton.api.ObjectSource;
 import dev.piton.api.Want;
+import dev.piton.model.BlobId;
 import dev.piton.model.Digest;
 import dev.piton.model.PathHash;
 import dev.piton.model.PathSelection;
@@ -177,5 +178,27 @@ class PrefetcherTest {
     } finally {
       end.complete(null);
     }
+  }
+
+  @Test
+  void chunksOfLargeFilesAreFetched() {
+    InMemoryRepository repository = new InMemoryRepository();
+    List<FileEdit> edits = new ArrayList<>();
+    for (int index = 0; index < 7; index++) {
+      edits.add(FileEdit.writeText("assets/" + index, Integer.toString(index).repeat(1_500_000)));
+    }
+    TreeId root = repository.landFiles(edits).root();
+    List<Want> loads = new ArrayList<>();
+    ObjectSource objects = recordLoads(repository, loads);
+
+    FetchBatch.splitItems(
+        objects,
+        List.of(
+            new FetchBatch.Item(
+                RepositoryPath.ROOT, PathHash.ROOT, repository.readTree(root).toDirectory(root))),
+        (_, _) -> true,
+        batch -> batch.loadObjects(objects));
+
+    assertThat(loads).filteredOn(want -> want instanceof Want.Single(BlobId _)).hasSize(14);
   }
 }

@@ -1,13 +1,8 @@
 package dev.piton.workspace;
 
-import java.nio.file.attribute.FileTime;
-
-import java.util.stream.IntStream;
-import java.io.UncheckedIOException;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.piton.api.Revision;
 import dev.piton.merge.DraftRewriter;
@@ -18,6 +13,7 @@ import dev.piton.workspace.commit.Drafts;
 import dev.piton.workspace.commit.Rebases;
 import dev.piton.workspace.files.SystemCalls;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -25,10 +21,12 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -141,7 +139,7 @@ class LocalDataTest extends WorkspaceFixture {
           checkOutMain(false, true, SystemCalls.getNative());
         });
 
-repository.replaceFiles(Map.of("app/a", "file:new", "app/b", "file:new"));
+    repository.replaceFiles(Map.of("app/a", "file:new", "app/b", "file:new"));
 
     assertThatThrownBy(() -> checkOutMain(false, isInPlace, SystemCalls.getNative()))
         .hasMessageContaining("app/a");
@@ -200,7 +198,14 @@ repository.replaceFiles(Map.of("app/a", "file:new", "app/b", "file:new"));
         "mkdir -p server/tls/.git/objects; echo text >server/tls/tls.c; mv server/tls clone"
       })
   void movedSubmoduleStopsALand(String script) throws Exception {
-    checkOut(Map.of(".gitignore", "file:build", "server/tls", "submodule:", "server/main.c", "file:" + LINES));
+    checkOut(
+        Map.of(
+            ".gitignore",
+            "file:build",
+            "server/tls",
+            "submodule:",
+            "server/main.c",
+            "file:" + LINES));
     waitForClockTick();
     runShell(script);
 
@@ -209,7 +214,14 @@ repository.replaceFiles(Map.of("app/a", "file:new", "app/b", "file:new"));
 
   @Test
   void deletedSubmoduleLands() throws Exception {
-    checkOut(Map.of(".gitignore", "file:build", "server/tls", "submodule:", "server/main.c", "file:" + LINES));
+    checkOut(
+        Map.of(
+            ".gitignore",
+            "file:build",
+            "server/tls",
+            "submodule:",
+            "server/main.c",
+            "file:" + LINES));
     waitForClockTick();
     runShell("mkdir -p build/tls empty; rmdir server/tls");
 
@@ -229,7 +241,8 @@ repository.replaceFiles(Map.of("app/a", "file:new", "app/b", "file:new"));
     assertThatThrownBy(() -> land(createCommit("edit"))).hasMessageContaining("--resolved");
     land(createResolution());
 
-    assertThat(readMainFiles()).isEqualTo(Map.of("app/tls/tls.c", "file:edited", "app/main.c", "file:old"));
+    assertThat(readMainFiles())
+        .isEqualTo(Map.of("app/tls/tls.c", "file:edited", "app/main.c", "file:old"));
     assertThat(listChanges()).isEmpty();
   }
 
@@ -250,9 +263,11 @@ repository.replaceFiles(Map.of("app/a", "file:new", "app/b", "file:new"));
 
   private static void writeThroughMapping(Path file, Runnable betweenWrites) throws IOException {
     try (Arena arena = Arena.ofConfined();
-        FileChannel channel = FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+        FileChannel channel =
+            FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
       MemorySegment mapping = channel.map(FileChannel.MapMode.READ_WRITE, 0, 3, arena);
-      // On a disk only the first write to a page sets the file's times, and on tmpfs none after a read.
+      // On a disk only the first write to a page sets the file's times, and on tmpfs none after a
+      // read.
       mapping.set(ValueLayout.JAVA_BYTE, 0, mapping.get(ValueLayout.JAVA_BYTE, 0));
       betweenWrites.run();
       mapping.set(ValueLayout.JAVA_BYTE, 0, (byte) 'X');
@@ -316,7 +331,8 @@ repository.replaceFiles(Map.of("app/a", "file:new", "app/b", "file:new"));
     for (int renameIndex = 0; wasReached; renameIndex++) {
       checkOut(Map.of("app/a", "file:old", "app/b", "file:old", "app/kept", "file:old"));
       waitForClockTick();
-      repository.replaceFiles(Map.of("app/a", "file:new", "app/b", "file:new", "app/kept", "file:old"));
+      repository.replaceFiles(
+          Map.of("app/a", "file:new", "app/b", "file:new", "app/kept", "file:old"));
       AtomicInteger remainingCount = new AtomicInteger(renameIndex);
       checkOutMain(
           false,

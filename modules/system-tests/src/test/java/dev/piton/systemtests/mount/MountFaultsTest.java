@@ -289,4 +289,24 @@ class MountFaultsTest {
     assertThat(cluster.createCommand("cat", "revoked/edited").runSuccessfully().getStdout())
         .isEqualTo("old edit");
   }
+
+  @Test
+  void hostThatStartsBesideAPausedHelperServesItsMounts() {
+    landBesideHost(Map.of("stalled/unread", "text"));
+    job.runScript("piton mount src");
+    cluster.stopNode(host, Signal.KILL);
+    List<ProcessHandle> helpers = listHelperProcesses();
+
+    helpers.forEach(Signal.STOP::sendTo);
+    try {
+      startHost();
+      cluster.waitForLogMessage(host, "cannot serve mounts");
+    } finally {
+      helpers.forEach(Signal.CONT::sendTo);
+    }
+
+    Polling.waitUntil(
+        "the read to succeed",
+        () -> job.createCommand("cat src/stalled/unread").run().getStdout().equals("text"));
+  }
 }

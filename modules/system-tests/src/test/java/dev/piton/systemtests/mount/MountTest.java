@@ -13,6 +13,7 @@ import dev.piton.systemtests.harness.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -328,5 +329,47 @@ class MountTest {
     Polling.waitUntil(
         "the read to work",
         () -> job.createCommand("cat src/redacted/secret").run().getStdout().equals("marker"));
+  }
+
+  @Test
+  void versionsOfAFileHaveDifferentTimesInThePast() {
+    cluster.getApi().landFiles("Add a limit", Map.of("times/limit", "30"));
+    job.runScript("piton mount first");
+    cluster.getApi().landFiles("Raise the limit", Map.of("times/limit", "60"));
+
+    String times =
+        job.runScript("piton mount second >&2; stat -c %Y first/times/limit second/times/limit");
+
+    assertThat(times.lines().map(line -> Instant.ofEpochSecond(Long.parseLong(line))))
+        .doesNotHaveDuplicates()
+        .allMatch(time -> time.isBefore(Instant.parse("2020-01-01T00:00:00Z")));
+  }
+
+  @Test
+  void directoryThatMovesToAnIgnoredPathStopsALand() {
+    cluster
+        .getApi()
+        .landFiles(
+            "Add files",
+            Map.of("moved/.gitignore", "build/\n", "moved/tools/run", "original text"));
+    job.runScript(
+        "piton mount src; cd src/moved; mv tools build; echo rewritten >build/new; mv build/new build/run");
+
+    assertThat(job.runScript("cd src; piton land -m Move 2>&1 || echo exit=$?"))
+        .contains("moved/build/run", "exit=3");
+  }
+
+  @Test
+  void resolutionKeepsTheDraftsSideOfABinaryConflict() {
+    cluster.getApi().landFiles("Add an image", Map.of("binary/assets/image", "\0base"));
+    job.runScript(
+        "piton mount first; cd first; printf '\\0draft' >binary/assets/image; piton commit -m Edit >../draft");
+    cluster.getApi().landFiles("Edit the image", Map.of("binary/assets/image", "\0main"));
+    job.runScript(
+        "piton mount second --rev $(cat draft); cd second; piton rebase --merge || test $? = 3");
+
+    job.runScript("cd second; piton land --resolved");
+
+    assertThat(job.runScript("piton cat binary/assets/image")).endsWith("draft");
   }
 }

@@ -1,27 +1,30 @@
 package dev.piton.systemtests.server;
 
-import org.junit.jupiter.api.AutoClose;
-import java.nio.file.Files;
-import java.util.HexFormat;
-import java.io.IOException;
-import java.util.List;
-import java.nio.file.Path;
-import java.util.Random;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.piton.systemtests.harness.Signal;
-import java.nio.charset.StandardCharsets;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import dev.piton.systemtests.harness.TestCluster;
 import dev.piton.systemtests.harness.TestNode;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 
 /** Damage of a cache's disk that passes the checksum is a miss for every kind of read. */
 class CacheDamageTest {
   /** The generator polynomial of CRC32C. Adding it to a message keeps the checksum. */
   private static final byte[] NEUTRAL_MASK = HexFormat.of().parseHex("f176ec0501");
 
-  @AutoClose private final TestCluster cluster = TestCluster.start("--stores", 1, "--regions", 1, "--hosts", 1);
+  @AutoClose
+  private final TestCluster cluster =
+      TestCluster.start("--stores", 1, "--regions", 1, "--hosts", 1);
 
   /** Random bytes do not compress, so the cache stores them as they are. */
   private static byte[] createContent(String path) {
@@ -54,10 +57,18 @@ class CacheDamageTest {
 
   private void readFiles() {
     TestNode host = cluster.getFirstHost();
-    assertThat(cluster.createCommand("cat", "cat").withVariable("PITON_URL", host.url()).runSuccessfully().stdout())
+    assertThat(
+            cluster
+                .createCommand("cat", "cat")
+                .withVariable("PITON_URL", host.url())
+                .runSuccessfully()
+                .stdout())
         .isEqualTo(createContent("cat"));
-    for (String target : List.of("/v1/grep?path=grep&pattern=needle", "/v1/diff?path=patch&format=patch&from=0")) {
-      assertThat(cluster.getApi(host).sendRequest("GET", target, new byte[0]).statusCode()).as(target).isEqualTo(200);
+    for (String target :
+        List.of("/v1/grep?path=grep&pattern=needle", "/v1/diff?path=patch&format=patch&from=0")) {
+      assertThat(cluster.getApi(host).sendRequest("GET", target, new byte[0]).statusCode())
+          .as(target)
+          .isEqualTo(200);
     }
   }
 

@@ -1,13 +1,5 @@
 package dev.piton.workspace.checkout;
 
-import dev.piton.workspace.files.MemoryCharge;
-import java.util.Objects;
-import java.util.stream.Stream;
-
-import java.util.stream.StreamSupport;
-import java.util.Spliterator;
-import java.util.Spliterators;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.model.FileMode;
@@ -16,9 +8,9 @@ import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.FilePipeline;
 import dev.piton.workspace.files.FileStatus;
+import dev.piton.workspace.files.MemoryCharge;
 import dev.piton.workspace.files.SystemCallException;
 import dev.piton.workspace.state.EntrySpool;
-import dev.piton.workspace.state.FileStatuses;
 import dev.piton.workspace.state.IndexEntry;
 import dev.piton.workspace.state.IndexReader;
 import dev.piton.workspace.state.LockedWorkspace;
@@ -30,8 +22,10 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Gives files a second name in a staged tree. */
 final class FileLinks {
@@ -65,7 +59,8 @@ final class FileLinks {
    * again. That hides an edit which restored the modification time, so each file is hashed. {@code
    * clockNanos} follows the last modification of {@code entries}.
    */
-  static void refreshFingerprints(LockedWorkspace published, Iterator<IndexEntry> entries, long clockNanos) {
+  static void refreshFingerprints(
+      LockedWorkspace published, Iterator<IndexEntry> entries, long clockNanos) {
     if (!entries.hasNext()) {
       return;
     }
@@ -86,7 +81,9 @@ final class FileLinks {
                 _ -> false,
                 file -> {
                   FileStatus status = file.getStatus();
-                  if (status != null && file.isUnchanged() && !file.getEntry().version().isSubtree()) {
+                  if (status != null
+                      && file.isUnchanged()
+                      && !file.getEntry().version().isSubtree()) {
                     visitor.accept(file.getEntry(), status);
                   }
                 },
@@ -95,7 +92,7 @@ final class FileLinks {
         });
   }
 
-/** {@code files} passes each unchanged file to its argument, in order. */
+  /** {@code files} passes each unchanged file to its argument, in order. */
   private static void rewriteIndex(
       LockedWorkspace published,
       long clockNanos,

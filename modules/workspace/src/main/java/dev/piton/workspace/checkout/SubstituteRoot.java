@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -51,14 +50,13 @@ final class SubstituteRoot {
     }
     try (EntrySpool files = new EntrySpool(workspace, "linked");
         StagingArea area = StagingArea.tryOpenSubstitute(parent, name, workspace, false)) {
-      AtomicLong startNanos = new AtomicLong();
+
       boolean isPublished =
           area != null
               && tryPublish(
                   area,
                   name,
                   (substitute, metadata) -> {
-                    startNanos.set(workspace.readClockNanos());
                     listStagedFiles(files);
                     FileLinks.linkFiles(transaction.getStaging(), substitute, files);
                     DisplacedTree.recordEntries(
@@ -66,8 +64,9 @@ final class SubstituteRoot {
                     return true;
                   });
       if (isPublished) {
+        // The links have outdated every fingerprint. Most jobs run no further command that needs
+        // them.
         DisplacedTree.removeFiles(workspace);
-        FileLinks.refreshFingerprints(workspace, files.iterator(), startNanos.get());
       }
       return isPublished;
     }

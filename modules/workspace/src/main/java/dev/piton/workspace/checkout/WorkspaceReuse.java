@@ -205,15 +205,15 @@ final class WorkspaceReuse {
       planner.expandPlan(RepositoryPath.ROOT);
     }
     try (Transaction transaction = new Transaction(workspace);
-        
         EntrySpool relinked = new EntrySpool(workspace, "missing")) {
       EntrySpool.forEachBatch(
           plan.incoming, batch -> transaction.prepareParents(batch.stream().map(IndexEntry::path)));
       stager.stageFiles(transaction.getStaging(), List.of());
       boolean refreshesIncoming = scope != null && plan.incoming.getCount() > 0;
-      long stagedNanos = refreshesIncoming ? workspace.awaitClockAfter(workspace.readClockNanos()) : startNanos;
+      long stagedNanos =
+          refreshesIncoming ? workspace.awaitClockAfter(workspace.readClockNanos()) : startNanos;
 
-transaction.prepareIntent(
+      transaction.prepareIntent(
           plan.isWritable() && !planner.getUntracked().overlapsIncoming(),
           writer -> plan.outgoing.forEach(writer::appendEntry));
       EntrySpool linked = unplannedLinks != null ? unplannedLinks : plan.linked;

@@ -14,8 +14,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param createdNanos the birth time; 0 if the file system stores none, or a launcher of 0.6.0 sent
  *     it
- * @param mayBeMapped whether it is a file on tmpfs that may have been accessed since its last write.
- *     A write through a memory mapping then sets no time. A read changes this, so it is no part of equality
+ * @param mayBeMapped whether it is a file on tmpfs that may have been accessed since its last
+ *     write. A write through a memory mapping then sets no time. A read changes this, so it is no
+ *     part of equality
  */
 public record FileStatus(
     int mode,
@@ -27,7 +28,8 @@ public record FileStatus(
     long modifiedNanos,
     long changedNanos,
     long createdNanos,
-    boolean isMountRoot, boolean mayBeMapped) {
+    boolean isMountRoot,
+    boolean mayBeMapped) {
   static final int STRUCT_BYTES = 256;
   private static final int BIRTH_TIME_FIELD = 0x800;
   static final int BASIC_FIELDS = 0x7ff | BIRTH_TIME_FIELD;
@@ -35,7 +37,7 @@ public record FileStatus(
   private static final int TYPE_MASK = 0170000;
   private static final int JOB_FLAG_MOUNT_ROOT = 1;
   private static final int JOB_FLAG_BIRTH_TIME = 2;
-private static final int JOB_FLAG_MAY_BE_MAPPED = 4;
+  private static final int JOB_FLAG_MAY_BE_MAPPED = 4;
 
   /** {@code directory} holds the file. */
   static FileStatus readFrom(MemorySegment struct, NativeDirectory directory) {
@@ -44,7 +46,8 @@ private static final int JOB_FLAG_MAY_BE_MAPPED = 4;
     boolean mayBeMapped =
         (mode & TYPE_MASK) == 0100000
             && struct.get(JAVA_INT, 136) == 0
-            && directory.mayBeMapped(struct.get(JAVA_LONG, 136), readTime(struct, 64) > readTime(struct, 112));
+            && directory.mayBeMapped(
+                struct.get(JAVA_LONG, 136), readTime(struct, 64) > readTime(struct, 112));
     return new FileStatus(
         mode,
         struct.get(JAVA_INT, 20),
@@ -55,7 +58,8 @@ private static final int JOB_FLAG_MAY_BE_MAPPED = 4;
         readTime(struct, 112),
         readTime(struct, 96),
         (struct.get(JAVA_INT, 0) & BIRTH_TIME_FIELD) == 0 ? 0 : readTime(struct, 80),
-        (struct.get(JAVA_LONG, 8) & ATTRIBUTE_MOUNT_ROOT) != 0, mayBeMapped);
+        (struct.get(JAVA_LONG, 8) & ATTRIBUTE_MOUNT_ROOT) != 0,
+        mayBeMapped);
   }
 
   /** Reads the form in which a job's process sends a status. */
@@ -72,7 +76,8 @@ private static final int JOB_FLAG_MAY_BE_MAPPED = 4;
         data.getLong(),
         data.getLong(),
         (flags & JOB_FLAG_BIRTH_TIME) == 0 ? 0 : data.getLong(),
-        (flags & JOB_FLAG_MOUNT_ROOT) != 0, (flags & JOB_FLAG_MAY_BE_MAPPED) != 0);
+        (flags & JOB_FLAG_MOUNT_ROOT) != 0,
+        (flags & JOB_FLAG_MAY_BE_MAPPED) != 0);
   }
 
   private static long readTime(MemorySegment struct, long offset) {

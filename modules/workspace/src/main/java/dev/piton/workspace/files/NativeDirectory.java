@@ -1,11 +1,8 @@
 package dev.piton.workspace.files;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
-
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import dev.piton.model.Utf8;
 import dev.piton.workspace.files.Directory.RenameMode;
@@ -20,6 +17,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +32,7 @@ final class NativeDirectory extends Directory {
   private static final int O_DIRECTORY = IS_ARM ? 040000 : 0200000;
   private static final int O_NOFOLLOW = IS_ARM ? 0100000 : 0400000;
   private static final int O_NOATIME = 01000000;
-private static final int O_CLOEXEC = 02000000;
+  private static final int O_CLOEXEC = 02000000;
   private static final int O_PATH = 010000000;
   private static final int AT_FDCWD = -100;
   private static final int AT_SYMLINK_NOFOLLOW = 0x100;
@@ -57,12 +56,17 @@ private static final int O_CLOEXEC = 02000000;
   private static final int DIRENT_NAME_OFFSET = 19;
 
   /** Which files of a file system a memory mapping can change without a trace. */
-  private enum MappedFiles { NONE, ACCESSED, ALL }
+  private enum MappedFiles {
+    NONE,
+    ACCESSED,
+    ALL
+  }
 
   private final SystemCalls calls;
 
   /** By device, and shared with the parent. A device's number is reused, so it is not static. */
   private final Map<Long, MappedFiles> mappedFiles;
+
   private int descriptor;
   private boolean wasListed;
   private @Nullable Directory syncView;
@@ -72,7 +76,8 @@ private static final int O_CLOEXEC = 02000000;
       SystemCalls calls, @Nullable Directory parent, String name, int descriptor) {
     super(parent, name);
     this.calls = calls;
-this.mappedFiles = parent instanceof NativeDirectory above ? above.mappedFiles : new ConcurrentHashMap<>();
+    this.mappedFiles =
+        parent instanceof NativeDirectory above ? above.mappedFiles : new ConcurrentHashMap<>();
     this.descriptor = descriptor;
   }
 
@@ -198,10 +203,13 @@ this.mappedFiles = parent instanceof NativeDirectory above ? above.mappedFiles :
   private MappedFiles readMappedFiles() {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment struct = arena.allocate(STATFS_BYTES, Long.BYTES);
-      if (calls.invoke(Call.FSTATFS, descriptor, struct.address(), 0, 0, 0) < 0 || struct.get(JAVA_LONG, 0) != TMPFS_MAGIC) {
+      if (calls.invoke(Call.FSTATFS, descriptor, struct.address(), 0, 0, 0) < 0
+          || struct.get(JAVA_LONG, 0) != TMPFS_MAGIC) {
         return MappedFiles.NONE;
       }
-      return (struct.get(JAVA_LONG, STATFS_FLAGS_OFFSET) & ST_NOATIME) != 0 ? MappedFiles.ALL : MappedFiles.ACCESSED;
+      return (struct.get(JAVA_LONG, STATFS_FLAGS_OFFSET) & ST_NOATIME) != 0
+          ? MappedFiles.ALL
+          : MappedFiles.ACCESSED;
     }
   }
 
@@ -226,7 +234,9 @@ this.mappedFiles = parent instanceof NativeDirectory above ? above.mappedFiles :
           return Outcome.DIFFERENT;
         }
         FileStatus status = FileStatus.readFrom(buffer, this);
-        if (status.isMountRoot() || status.mayBeMapped() || status.computeFingerprint(fields.getLong(0)) != fingerprint) {
+        if (status.isMountRoot()
+            || status.mayBeMapped()
+            || status.computeFingerprint(fields.getLong(0)) != fingerprint) {
           return Outcome.DIFFERENT;
         }
         while (expected[offset] != 0) {

@@ -9,9 +9,9 @@ import java.lang.foreign.MemorySegment;
 /** A file that this process has open. */
 final class NativeFile extends OpenFile {
   /** SYNC_FILE_RANGE_WAIT_BEFORE and SYNC_FILE_RANGE_WRITE. */
-private static final int WRITEBACK_FLAGS = 1 | 2;
+  private static final int WRITEBACK_FLAGS = 1 | 2;
 
-private final NativeDirectory directory;
+  private final NativeDirectory directory;
   private final String name;
   private int descriptor;
   private long writtenBytes;

@@ -43,8 +43,8 @@ public abstract sealed class OpenFile extends InputStream permits NativeFile, Re
   public abstract void close();
 
   /**
-   * Starts to write the dirty pages of a local file, so that the next write through a memory mapping
-   * sets the file's times again.
+   * Starts to write the dirty pages of a local file, so that the next write through a memory
+   * mapping sets the file's times again.
    */
   public void startWriteback() {}
 }

@@ -28,8 +28,8 @@ public interface SystemCalls {
     UNLINKAT,
     IOCTL,
     GETEUID,
-FSTATFS,
-SYNC_FILE_RANGE
+    FSTATFS,
+    SYNC_FILE_RANGE
   }
 
   /** Returns the function's result, or the negated {@code errno}. Unused arguments are zero. */

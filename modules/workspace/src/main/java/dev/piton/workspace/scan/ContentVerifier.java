@@ -1,15 +1,14 @@
 package dev.piton.workspace.scan;
 
-import dev.piton.model.FileMode;
-import dev.piton.workspace.files.OpenFile;
-import dev.piton.workspace.files.SystemCallException;
-
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.model.FileMode;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.DirectoryCursor;
 import dev.piton.workspace.files.FileBatcher;
 import dev.piton.workspace.files.FileStatus;
+import dev.piton.workspace.files.OpenFile;
+import dev.piton.workspace.files.SystemCallException;
 import dev.piton.workspace.state.ExecutableBit;
 import dev.piton.workspace.state.IndexEntry;
 import dev.piton.workspace.state.Inode;
@@ -79,7 +78,8 @@ final class ContentVerifier implements AutoCloseable {
         || status == null
         || !candidate.entry().matchesFile(parent, status, executableBit)) {
       changes.add(candidate.change());
-    } else if (status.changedNanos() < candidate.clockNanos() && IndexEntry.computeFingerprint(status) != candidate.entry().fingerprint()) {
+    } else if (status.changedNanos() < candidate.clockNanos()
+        && IndexEntry.computeFingerprint(status) != candidate.entry().fingerprint()) {
       // The clock was read before the content. A write after that has a change time at or past the
       // clock, so it changes the fingerprint of any file whose change time is before the clock.
       fingerprints.addFingerprint(
@@ -87,9 +87,12 @@ final class ContentVerifier implements AutoCloseable {
     }
   }
 
-  /** Precedes the hashing. Otherwise a process that has a dirty page mapped could edit it unseen. */
+  /**
+   * Precedes the hashing. Otherwise a process that has a dirty page mapped could edit it unseen.
+   */
   private static void startWriteback(IndexEntry entry, Directory parent, FileStatus status) {
-    boolean isRegular = status.getFileMode() == FileMode.FILE || status.getFileMode() == FileMode.EXECUTABLE;
+    boolean isRegular =
+        status.getFileMode() == FileMode.FILE || status.getFileMode() == FileMode.EXECUTABLE;
     if (isRegular && !status.mayBeMapped() && status.sizeBytes() == entry.version().sizeBytes()) {
       try (OpenFile file = parent.openFile(entry.path().getName())) {
         file.startWriteback();

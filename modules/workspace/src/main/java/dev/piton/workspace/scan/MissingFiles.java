@@ -83,7 +83,8 @@ public final class MissingFiles implements AutoCloseable {
    */
   public NavigableMap<RepositoryPath, RepositoryPath> findMoves(
       ScanResult scan, List<LocalChange> selected, Map<RepositoryPath, LocalChange> renameSources) {
-    NavigableMap<RepositoryPath, RepositoryPath> moves = MissingSubmodules.findMoves(workspace, scan, selected);
+    NavigableMap<RepositoryPath, RepositoryPath> moves =
+        MissingSubmodules.findMoves(workspace, scan, selected);
     moves.putAll(findFileMoves(scan, selected, renameSources));
     return moves;
   }

@@ -1,24 +1,25 @@
 package dev.piton.workspace.scan;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
+import static java.util.Objects.requireNonNull;
+
+import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.DirectoryCursor;
 import dev.piton.workspace.files.Errno;
 import dev.piton.workspace.files.FileStatus;
+import dev.piton.workspace.files.SystemCallException;
 import dev.piton.workspace.state.FileVersion;
 import dev.piton.workspace.state.Layout;
-import java.util.List;
 import dev.piton.workspace.state.LockedWorkspace;
-import java.util.NavigableMap;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import dev.piton.model.RepositoryPath;
-import java.util.stream.Stream;
-import dev.piton.workspace.files.SystemCallException;
-import java.util.TreeMap;
 import dev.piton.workspace.state.WorkspaceException;
-import static java.util.Objects.requireNonNull;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rule of {@link MissingFiles} for submodules. On disk one is an empty directory or a nested
@@ -42,7 +43,8 @@ final class MissingSubmodules {
     try (LocalFiles files = new LocalFiles(workspace.getRoot())) {
       List<RepositoryPath> missingPaths =
           selected.stream()
-              .filter(change -> change.mode() == null && FileVersion.SUBMODULE.equals(change.base()))
+              .filter(
+                  change -> change.mode() == null && FileVersion.SUBMODULE.equals(change.base()))
               .map(LocalChange::path)
               .filter(path -> !files.hasPath(path))
               .toList();
@@ -75,10 +77,14 @@ final class MissingSubmodules {
         try {
           Directory directory = cursor.findDirectory(path);
           List<String> names = directory == null ? List.of() : directory.listNames();
-          if (directory != null && (names.isEmpty() || names.stream().anyMatch(Layout::isRepositoryMetadata))) {
+          if (directory != null
+              && (names.isEmpty() || names.stream().anyMatch(Layout::isRepositoryMetadata))) {
             matchDirectory(path, directory.getStatus(), true);
           } else {
-            names.stream().map(name -> Layout.resolveIfLegal(path, name)).filter(Objects::nonNull).forEach(remaining::add);
+            names.stream()
+                .map(name -> Layout.resolveIfLegal(path, name))
+                .filter(Objects::nonNull)
+                .forEach(remaining::add);
           }
         } catch (SystemCallException e) {
           // MissingFiles decides for a directory that cannot be read.
@@ -93,7 +99,8 @@ final class MissingSubmodules {
   /** A build may create a directory of the same name among its outputs. */
   private void matchDirectory(RepositoryPath path, @Nullable FileStatus status, boolean isIgnored) {
     for (RepositoryPath missing : status == null ? List.<RepositoryPath>of() : missingPaths) {
-      if (missing.getName().equals(path.getName()) && (!isIgnored || inodes.predatesBase(requireNonNull(status)))) {
+      if (missing.getName().equals(path.getName())
+          && (!isIgnored || inodes.predatesBase(requireNonNull(status)))) {
         targets.put(missing, path);
       } else if (inodes.isReused(requireNonNull(status))) {
         targets.putIfAbsent(missing, path);

@@ -1,7 +1,6 @@
 package dev.piton.workspace.scan;
 
 import dev.piton.model.MountStamp;
-
 import dev.piton.workspace.files.FileStatus;
 import dev.piton.workspace.files.SystemCallException;
 import dev.piton.workspace.state.IndexEntry;
@@ -34,7 +33,7 @@ final class RecordedInodes {
 
   RecordedInodes(LockedWorkspace workspace) {
     this.workspace = workspace;
-this.isMount = workspace.isMount();
+    this.isMount = workspace.isMount();
     try {
       // On overlayfs, this write gives the metadata directory a birth time in the upper layer.
       var _ = workspace.readClockNanos();
@@ -62,7 +61,9 @@ this.isMount = workspace.isMount();
         || (isMount && MountStamp.removeLayerBits(status.inode()) != status.inode());
   }
 
-  /** Returns whether {@code status} is of an inode that predates the base, and has changed since. */
+  /**
+   * Returns whether {@code status} is of an inode that predates the base, and has changed since.
+   */
   boolean isReused(FileStatus status) {
     return predatesBase(status) && status.changedNanos() >= getBaseNanos();
   }

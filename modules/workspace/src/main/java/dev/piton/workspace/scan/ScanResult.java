@@ -26,7 +26,8 @@ public record ScanResult(
     List<RepositoryPath> exposedPaths,
     List<ExposedEntry> exposedEntries,
     List<RepositoryPath> skippedPaths,
-    List<RepositoryPath> gitParents, List<RepositoryPath> emptyDirectories) {
+    List<RepositoryPath> gitParents,
+    List<RepositoryPath> emptyDirectories) {
   public ScanResult withChanges(List<LocalChange> newChanges) {
     return new ScanResult(
         newChanges,
@@ -36,7 +37,8 @@ public record ScanResult(
         exposedPaths,
         exposedEntries,
         skippedPaths,
-        gitParents, emptyDirectories);
+        gitParents,
+        emptyDirectories);
   }
 
   /** Returns the part of this result at or below {@code paths}. */
@@ -56,6 +58,7 @@ public record ScanResult(
         exposedPaths.stream().filter(selection::contains).toList(),
         exposedEntries.stream().filter(entry -> selection.contains(entry.path())).toList(),
         skippedPaths.stream().filter(selection::contains).toList(),
-        gitParents.stream().filter(selection::contains).toList(), emptyDirectories.stream().filter(selection::contains).toList());
+        gitParents.stream().filter(selection::contains).toList(),
+        emptyDirectories.stream().filter(selection::contains).toList());
   }
 }

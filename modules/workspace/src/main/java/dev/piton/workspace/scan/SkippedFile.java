@@ -118,9 +118,7 @@ record SkippedFile(
     return new LocalChange(path, null, status.getFileMode(), status.sizeBytes(), 0);
   }
 
-  
-
-/**
+  /**
    * Returns whether this file was created at its path after {@code baseNanos}, when every tracked
    * file existed. A rename updates the change time alone.
    */

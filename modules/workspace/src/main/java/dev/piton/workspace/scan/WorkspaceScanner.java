@@ -88,7 +88,8 @@ public final class WorkspaceScanner {
             new ArrayList<>(),
             new ArrayList<>(),
             new ArrayList<>(),
-            exposed.getEntries(), new ArrayList<>(),
+            exposed.getEntries(),
+            new ArrayList<>(),
             new ArrayList<>(),
             new ArrayList<>());
     this.forcesDirectories = forcesDirectories;
@@ -379,7 +380,9 @@ public final class WorkspaceScanner {
   /** A file that is forced or conflicts in a submodule's directory replaces the submodule. */
   private void scanSubmodule(Scope parent, IndexEntry entry) {
     RepositoryPath path = entry.path();
-    if (parent.forced == null || parent.forced.getChild(path.getName()) == null || MountedFiles.isWholeDirectory(entry)) {
+    if (parent.forced == null
+        || parent.forced.getChild(path.getName()) == null
+        || MountedFiles.isWholeDirectory(entry)) {
       return;
     }
     int earlierCount = result.changes().size();

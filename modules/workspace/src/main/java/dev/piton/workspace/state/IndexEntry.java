@@ -50,7 +50,8 @@ public record IndexEntry(RepositoryPath path, FileVersion version, long fingerpr
 
   /** Returns whether the file {@code path().getName()} with {@code status} has this version. */
   public boolean matchesFile(Directory directory, FileStatus status, ExecutableBit executableBit) {
-    return isUnchangedAt(status) || (hasModeAndSizeOf(status, executableBit)
+    return isUnchangedAt(status)
+        || (hasModeAndSizeOf(status, executableBit)
             && FileVersion.compute(directory, path.getName(), status).blob().equals(version.blob()))
         || version.isSubstitutedBy(directory, path.getName(), status);
   }
