@@ -62,7 +62,7 @@ class CacheDamageTest {
                 .createCommand("cat", "cat")
                 .withVariable("PITON_URL", host.url())
                 .runSuccessfully()
-                .stdout())
+                .stdoutBytes())
         .isEqualTo(createContent("cat"));
     for (String target :
         List.of("/v1/grep?path=grep&pattern=needle", "/v1/diff?path=patch&format=patch&from=0")) {
