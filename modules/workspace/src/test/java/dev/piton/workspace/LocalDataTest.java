@@ -358,4 +358,17 @@ class LocalDataTest extends WorkspaceFixture {
       throw new UncheckedIOException(e);
     }
   }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fileThatMovesIntoASubmoduleStopsALand(boolean isClone) throws Exception {
+    checkOut(Map.of("app/tls", "submodule:", "app/glue.c", "file:" + LINES));
+    if (isClone) {
+      writeFile("app/tls/.git/objects/pack", "");
+    }
+    moveFile("app/glue.c", "app/tls/glue.c");
+
+    assertThat(runCommand(Workspace::getStatus).scan().nestedPaths()).hasSize(isClone ? 0 : 1);
+    assertThatThrownBy(() -> land(createCommit("move"))).hasMessageContaining("may have moved");
+  }
 }

@@ -1,5 +1,7 @@
 package dev.piton.workspace;
 
+import java.util.NavigableMap;
+
 import static dev.piton.workspace.TestFiles.EMPTY_DIRECTORY;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -40,7 +42,7 @@ class ReusePropertyTest extends WorkspaceFixture {
   private static final List<String> PREFIXES = List.of("t0/m1", "t1/m2/d3");
   private static final String GIT_MARKER = "/.git/objects/pack";
 
-  private final SortedMap<String, String> main = new TreeMap<>();
+  private final NavigableMap<String, String> main = new TreeMap<>();
   private Set<String> trackedPaths = Set.of();
 
   static Stream<Arguments> listCases() {
@@ -157,7 +159,7 @@ class ReusePropertyTest extends WorkspaceFixture {
           keepsIgnored
               && !trackedPaths.contains(path)
               && !main.containsKey(path)
-              && main.subMap(path + "/", path + "0").isEmpty()
+              && main.subMap(path + "/", true, path + "0", false).isEmpty()
               && ancestors.stream()
                   .allMatch(ancestor ->
                       main.getOrDefault(ancestor, EMPTY_DIRECTORY).equals(EMPTY_DIRECTORY))
@@ -202,7 +204,7 @@ class ReusePropertyTest extends WorkspaceFixture {
     int kind = random.nextInt(8);
     String changedPath = kind < 2 ? path.substring(0, path.lastIndexOf('/')) + "/.gitignore" : path;
     main.remove(changedPath);
-    main.subMap(changedPath + "/", changedPath + "0").clear();
+    main.subMap(changedPath + "/", true, changedPath + "0", false).clear();
     if (kind < 6) {
       listAncestors(changedPath).forEach(main::remove);
       main.put(

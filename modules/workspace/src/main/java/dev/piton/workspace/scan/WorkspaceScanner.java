@@ -1,5 +1,8 @@
 package dev.piton.workspace.scan;
 
+import dev.piton.workspace.files.Errno;
+import dev.piton.workspace.files.SystemCallException;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Repository;
@@ -377,24 +380,33 @@ public final class WorkspaceScanner {
     scanDirectory(parent.enterChild(child, path, isRoot), names);
   }
 
-  /** A file that is forced or conflicts in a submodule's directory replaces the submodule. */
+  /**
+   * A submodule's directory is a nested repository, which is not reported while it holds a clone. A
+   * file that is forced or conflicts there replaces the submodule.
+   */
   private void scanSubmodule(Scope parent, IndexEntry entry) {
     RepositoryPath path = entry.path();
-    if (parent.forced == null
-        || parent.forced.getChild(path.getName()) == null
-        || MountedFiles.isWholeDirectory(entry)) {
-      return;
-    }
     int earlierCount = result.changes().size();
-    try (Directory child = parent.directory.openDirectory(path.getName())) {
-      scanDirectory(parent.enterChild(child, path, true), child.listNames());
+    try (Directory child = MountedFiles.isWholeDirectory(entry) ? null : parent.directory.findDirectory(path.getName())) {
+      List<String> names = child == null ? List.of() : child.listNames();
+      if (child != null) {
+        scanDirectory(parent.enterChild(child, path, true), names);
+      }
+      if (names.stream().anyMatch(Layout::isRepositoryMetadata)) {
+        nestedRoots.remove(path);
+        result.gitParents().remove(path);
+      }
+    } catch (SystemCallException e) {
+      if (e.getErrno() != Errno.EACCES) {
+        throw e;
+      }
     }
     if (result.changes().size() > earlierCount) {
       result.changes().add(new LocalChange(path, entry.version(), null, 0, 0));
     }
   }
 
-  private void reportAddition(RepositoryPath path, FileStatus status, boolean isCheckedOut) {
+private void reportAddition(RepositoryPath path, FileStatus status, boolean isCheckedOut) {
     if (isCheckedOut) {
       FileMode mode = executableBit.resolveMode(requireNonNull(status.getFileMode()), null);
       result
