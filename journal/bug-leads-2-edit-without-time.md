@@ -14,6 +14,14 @@
 
 **Cost.** On tmpfs, each command hashes the files that a build has read. A reuse hashes the files that it relinks, and without `--clean` the outgoing ones twice.
 
-COSTTABLE
+The table has a hosted `checkout --clean` after 10 scattered edits of files of 6 KB, in ms, on ext4: the fastest of 20 checkouts, as the range of three alternating runs.
+The machine's load average was 70 to 120 on 32 cores, so only large differences mean anything. The hashing of a large workspace's incoming files came later, and is not measured.
+
+| Files | 0.7.0 | The other checkout fixes | Also with the hashing |
+|---|---|---|---|
+| 400 | 100–158 | 86–166 | 175–210 |
+| 1,500 | 201–245 | 227–348 | 254–274 |
+| 10,000, with a spare | 96–150 | 90–164 | 100–122 |
+| 10,000, the one checkout that creates the spare | 477–528 | 296–1,032 | 779–1,031 |
 
 **Test.** Four tests of `LocalDataTest`.

@@ -302,6 +302,11 @@ public final class Workspace implements AutoCloseable {
    */
   public UpdateResult updateFromLostBase(Revision revision, boolean keepsConflicts) {
     checkNoPendingLand();
+    if (locked.isMount()) {
+      throw new WorkspaceException(
+          LostBase.describeLoss(state.base().changeset())
+              + ", and a mount has no copy of it; mount another directory, and copy the edited files there");
+    }
     ChangesetId target = revision.resolveId(getRepository());
     LostBase files = LostBase.compareFiles(locked, state, getRepository(), target);
     if (!files.keptPaths().isEmpty() && !keepsConflicts) {
