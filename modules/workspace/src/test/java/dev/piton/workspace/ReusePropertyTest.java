@@ -1,7 +1,5 @@
 package dev.piton.workspace;
 
-import java.util.NavigableMap;
-
 import static dev.piton.workspace.TestFiles.EMPTY_DIRECTORY;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,6 +17,7 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;

@@ -1,8 +1,5 @@
 package dev.piton.workspace.scan;
 
-import dev.piton.workspace.files.Errno;
-import dev.piton.workspace.files.SystemCallException;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Repository;
@@ -14,7 +11,9 @@ import dev.piton.model.RepositoryPath;
 import dev.piton.model.Utf8;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.DirectoryCursor;
+import dev.piton.workspace.files.Errno;
 import dev.piton.workspace.files.FileStatus;
+import dev.piton.workspace.files.SystemCallException;
 import dev.piton.workspace.state.DirtyDirectories;
 import dev.piton.workspace.state.ExecutableBit;
 import dev.piton.workspace.state.IndexEntry;
@@ -387,7 +386,10 @@ public final class WorkspaceScanner {
   private void scanSubmodule(Scope parent, IndexEntry entry) {
     RepositoryPath path = entry.path();
     int earlierCount = result.changes().size();
-    try (Directory child = MountedFiles.isWholeDirectory(entry) ? null : parent.directory.findDirectory(path.getName())) {
+    try (Directory child =
+        MountedFiles.isWholeDirectory(entry)
+            ? null
+            : parent.directory.findDirectory(path.getName())) {
       List<String> names = child == null ? List.of() : child.listNames();
       if (child != null) {
         scanDirectory(parent.enterChild(child, path, true), names);
@@ -406,7 +408,7 @@ public final class WorkspaceScanner {
     }
   }
 
-private void reportAddition(RepositoryPath path, FileStatus status, boolean isCheckedOut) {
+  private void reportAddition(RepositoryPath path, FileStatus status, boolean isCheckedOut) {
     if (isCheckedOut) {
       FileMode mode = executableBit.resolveMode(requireNonNull(status.getFileMode()), null);
       result
