@@ -158,6 +158,12 @@ public final class JobScheduler {
       return getRank() < 0;
     }
 
+    public long getDoneBytes() {
+      synchronized (JobScheduler.this) {
+        return doneBytes;
+      }
+    }
+
     /** A job with a lower rank runs earlier. */
     public long getRank() {
       synchronized (JobScheduler.this) {

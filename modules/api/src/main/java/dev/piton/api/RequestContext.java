@@ -60,6 +60,9 @@ public interface RequestContext {
    */
   default void recordFailedWait(RuntimeException failure) {}
 
+  /** Reports that a wait for the upstream has brought nothing, so that no timeout starts again. */
+  default void recordStall() {}
+
   /** Ends {@link #offerSlot}, and waits for the capacity if it was taken. */
   default void reclaimSlot() {}
 
@@ -161,8 +164,8 @@ public interface RequestContext {
 
   /**
    * Adds {@code sizeBytes} to the charge for a parsed write and its conflict, which lasts until the
-   * request ends. It never waits: it throws OVERLOADED if the memory is in use, and TOO_LARGE past
-   * what the node's heap can hold.
+   * request ends; a negative size makes room for later ones. It never waits: it throws OVERLOADED
+   * if the memory is in use, and TOO_LARGE past what the node's heap can hold.
    */
   default void addParsedBytes(long sizeBytes) {}
 

@@ -283,6 +283,11 @@ public final class PitonClient extends HttpRepository implements Queries, Rewrit
         "");
   }
 
+  /** As {@link #postJson}, for a request that has no long work, and so no extra timeout. */
+  public <T> T postShortJson(Caller caller, String target, Object body, Class<T> type) {
+    return Json.MAPPER.readValue(router.exchange(createJsonPost(caller, target, body)), type);
+  }
+
   /** Sends a POST that has no method of its own here. It must be safe to repeat. */
   public <T> T postJson(Caller caller, String target, Object body, Class<T> type) {
     Call call = createJsonPost(caller, target, body).withExtraTimeout(EXPENSIVE_CALL_TIMEOUT);

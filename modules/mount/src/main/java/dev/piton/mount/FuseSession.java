@@ -29,7 +29,7 @@ final class FuseSession {
   private static final Logger LOG = LoggerFactory.getLogger(FuseSession.class);
 
   /** A miss fails with EIO after this long. */
-  private static final Duration MISS_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration MISS_TIMEOUT = Duration.ofSeconds(9);
 
   /**
    * After that, misses of the same node fail at once for this long. The kernel repeats a failed

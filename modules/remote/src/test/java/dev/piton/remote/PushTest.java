@@ -36,6 +36,8 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -68,6 +70,35 @@ class PushTest extends RemoteFixture {
     GitId blob = GitId.compute(GitType.BLOB, "underived".getBytes(UTF_8));
     assertThat(repository.getGitIndex().findObjects(List.of(blob), GitIndex.Absence.UNCERTAIN))
         .containsExactly(new GitObject.Missing(blob));
+  }
+
+  @Test
+  void chargeOfPushInWideDirectoryDoesNotGrowWithItsTrees() throws Exception {
+    repository.landFiles(
+        IntStream.range(0, 1000).mapToObj(index -> writeText("wide/" + index, "")).toList());
+    cloneRepository("", "repo.git");
+    for (int index = 0; index < 20; index++) {
+      commitFile("wide/" + index, "edit", "Edit " + index);
+    }
+    LongAccumulator peakBytes = new LongAccumulator(Math::max, 0);
+    requestContext =
+        new RequestContext() {
+          private final AtomicLong heldBytes = new AtomicLong();
+
+          @Override
+          public Deadline getDeadline() {
+            return Deadline.after(TIMEOUT);
+          }
+
+          @Override
+          public void addParsedBytes(long sizeBytes) {
+            peakBytes.accumulate(heldBytes.addAndGet(sizeBytes));
+          }
+        };
+
+    assertThat(parseDrafts(push(REVIEW))).hasSize(20);
+
+    assertThat(peakBytes.get()).as("a parsed tree takes 220 KB").isBetween(220_000L, 2_500_000L);
   }
 
   @Test

@@ -90,6 +90,7 @@ public final class ForwardingSearches implements Searches {
         }
         if (e.getCode() == ErrorCode.UNAVAILABLE) {
           nextAttempt = Deadline.after(RETRY_PAUSE);
+          RequestContext.getCurrent().recordStall();
         }
         // An earlier release rejects globs. Any other error recurs below.
       }

@@ -19,6 +19,7 @@ import java.io.BufferedReader;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -105,6 +106,24 @@ class StreamedResponseTest {
   void truncatedFileIsAnErrorForAClientThatIgnoresItsLength() throws Exception {
     remainingBlobCount.set(2);
     assertThat(runUrllib(server.getUrl() + "/v1/file?path=large").exitCode()).isEqualTo(1);
+  }
+
+  /** Ten times the documented minimum, for longer than the timeout of a stalled client. */
+  @Test
+  @Timeout(180)
+  void steadySlowReaderReceivesEverything() throws Exception {
+    int sizeBytes = 16 << 20;
+    repository.landFiles(FileEdit.writeText("huge", "x".repeat(sizeBytes)));
+    try (Socket socket = server.openRawRequest("GET /v1/file?path=huge")) {
+      int readBytes = 0;
+      for (int step = 0; step < 330; step++) {
+        readBytes += socket.getInputStream().readNBytes(2 << 10).length;
+        Thread.sleep(100);
+      }
+
+      assertThat(socket.getInputStream().readNBytes(sizeBytes - readBytes))
+          .hasSize(sizeBytes - readBytes);
+    }
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.piton.store;
 import dev.piton.api.Deadline;
 import dev.piton.consensus.CorruptLogException;
 import dev.piton.consensus.ReplicatedLog;
+import dev.piton.io.BackgroundThreads;
 import dev.piton.model.CorruptDataException;
 import dev.piton.model.PitonException;
 import dev.piton.store.archive.BucketFiles;
@@ -46,9 +47,9 @@ final class PackScrubber implements AutoCloseable {
   private final StoreOptions options;
   private final Consumer<SealedFile> uploadRequester;
   private final Semaphore passRequests = new Semaphore(0);
-  private final Thread thread =
-      Thread.ofPlatform().name("piton-scrubber").daemon().unstarted(this::runLoop);
+
   private volatile Deadline nextBucketScrub = Deadline.after(Duration.ZERO);
+  private final Thread thread = BackgroundThreads.createLoop("piton-scrubber", this::runLoop);
   private volatile int damagedFileCount;
   private volatile int damagedEvictedCount;
 

@@ -4,6 +4,7 @@ import dev.piton.api.ClusterVersion;
 import dev.piton.api.Deadline;
 import dev.piton.consensus.LogStatus;
 import dev.piton.consensus.ReplicatedLog;
+import dev.piton.io.BackgroundThreads;
 import dev.piton.model.PitonException;
 import dev.piton.store.archive.FileConfirmation;
 import dev.piton.store.replication.LogClient;
@@ -80,8 +81,7 @@ final class Sealer implements AutoCloseable {
   private final RangePlanner planner;
   private final Eviction eviction;
   private final BlockingQueue<Request> requests = new LinkedBlockingQueue<>();
-  private final Thread thread =
-      Thread.ofPlatform().name("piton-sealer").daemon().unstarted(this::runLoop);
+  private final Thread thread = BackgroundThreads.createLoop("piton-sealer", this::runLoop);
   private volatile boolean isClosed;
 
   /** The last routine pass has done all that was due through this sequence. */

@@ -44,6 +44,7 @@ import dev.piton.query.read.OffMainHistory;
 import dev.piton.store.storage.StateComparison;
 import dev.piton.store.storage.Storage;
 import dev.piton.store.storage.StorageVerifier;
+import dev.piton.testing.Conditions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -88,6 +89,23 @@ class BranchTest extends ClusterTestBase {
 
   private static LandRequest createBranchRequest(ChangesetId draft) {
     return new LandRequest.OfDraft("branch " + draft, draft).withBranch(BRANCH);
+  }
+
+  @Test
+  void landThatWaitsForItsBranchHoldsNoWritePermit() throws Exception {
+    CompletableFuture<LandResult> first =
+        startHeldLand(createRequest(fork, writeText("b", "1")).withBranch(BRANCH));
+    FutureTask<LandResult> second =
+        new FutureTask<>(
+            () -> store.land(ADMIN, createRequest(fork, writeText("c", "1")).withBranch(BRANCH)));
+    Thread thread = Thread.ofPlatform().start(second);
+    Conditions.waitUntil(() ->
+        Stream.of(thread.getStackTrace())
+            .anyMatch(frame -> frame.getMethodName().equals("lockBranch")));
+
+    assertThat(store.getStatus().queueDepth()).isOne();
+    cluster.releaseProposals();
+    assertThat(List.of(first.join(), second.get())).hasOnlyElementsOfType(LandResult.Landed.class);
   }
 
   @Test

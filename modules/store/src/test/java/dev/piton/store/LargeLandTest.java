@@ -95,6 +95,22 @@ class LargeLandTest extends ClusterTestBase {
     assertTreesMatchFiles();
   }
 
+  @Test
+  void stagesStackWithoutAnEntryForEachDraft() {
+    ChangesetId top = GENESIS;
+    for (int index = 0; index < 12; index++) {
+      top = store.createDraft(ADMIN, createChange(top, createFiles("d/" + index + "/f", 300)));
+    }
+    int entryCount = cluster.getCommittedEntries().size();
+
+    assertThat(store.land(ADMIN, new LandRequest.OfDraft("key", top)))
+        .isInstanceOf(LandResult.Landed.class);
+
+    assertThat(cluster.getCommittedEntries().size() - entryCount).isLessThan(6);
+    assertLastLandIsStaged(12);
+    assertTreesMatchFiles();
+  }
+
   /** A client can learn the base from a follower that has applied it before the leader. */
   @Test
   void landsOnBaseThatLeaderAppliesDuringPreparation() throws Exception {

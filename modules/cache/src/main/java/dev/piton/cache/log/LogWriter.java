@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,6 +40,7 @@ final class LogWriter implements AutoCloseable {
   /** What a crash loses at most, if the disk keeps up. */
   private static final Duration SYNC_INTERVAL = Duration.ofSeconds(5);
 
+  private static final Path NULL_DEVICE = Path.of("/dev/null");
   private static final Duration FAILURE_PAUSE = Duration.ofSeconds(30);
   private static final int MAX_PENDING_SYNC_COUNT = 8;
   private static final int BUFFER_BYTES = 64 << 10;
@@ -199,7 +201,10 @@ final class LogWriter implements AutoCloseable {
         segment.index.deleteFile();
       }
     } catch (IOException e) {
-      recordFailure(segment, e);
+      // Without a descriptor, the entries remain for the next sync.
+      if (hasFreeDescriptor()) {
+        recordFailure(segment, e);
+      }
     } finally {
       syncPermits.release();
     }
@@ -210,7 +215,7 @@ final class LogWriter implements AutoCloseable {
     if (table.findSegment(segment.number) == null) {
       return;
     }
-    boolean isFirst = pauseEnd.isExpired();
+    boolean isFirst = pauseEnd.isExpired() && hasFreeDescriptor();
     pauseEnd = Deadline.after(FAILURE_PAUSE);
     reportDamage(segment, failure.toString());
     long keptBytes = table.getSizeBytes() * 3 / 4;
@@ -218,6 +223,16 @@ final class LogWriter implements AutoCloseable {
         isFirst && oldest != null && table.getSizeBytes() > keptBytes;
         oldest = table.findOldest()) {
       table.dropSegment(oldest);
+    }
+  }
+
+  private static boolean hasFreeDescriptor() {
+    // A sync needs two.
+    try (var _ = FileChannel.open(NULL_DEVICE);
+        var _ = FileChannel.open(NULL_DEVICE)) {
+      return true;
+    } catch (IOException _) {
+      return false;
     }
   }
 

@@ -99,7 +99,7 @@ final class Segment {
    * Reads a range that is written or within one run, and waits for the disk. An interrupt would
    * close the file for all.
    *
-   * @return false if the segment is closed
+   * @return false if the segment is closed, or its file exists and does not open
    */
   boolean readBlocking(int offset, int length, byte[] output, int outputOffset) throws IOException {
     if (tryReadUnwritten(offset, length, output, outputOffset)) {
@@ -109,7 +109,15 @@ final class Segment {
       return false;
     }
     try {
-      Handles opened = openHandles();
+      Handles opened;
+      try {
+        opened = openHandles();
+      } catch (IOException e) {
+        if (Files.isRegularFile(path)) {
+          return false; // The process may lack a free descriptor.
+        }
+        throw e;
+      }
       ByteBuffer bytes = ByteBuffer.wrap(output, outputOffset, length);
       while (bytes.hasRemaining()) {
         if (opened.blocking().read(bytes, (long) offset + length - bytes.remaining()) < 0) {

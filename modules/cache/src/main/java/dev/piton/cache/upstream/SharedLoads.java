@@ -49,7 +49,14 @@ public final class SharedLoads {
     try (RequestWaits.Timer _ = RequestWaits.startTimer(RequestWaits.Cause.UPSTREAM)) {
       return SharedLoads.<@Nullable T>runLendingSlot(
           mayLendSlot && !load.isDone() && !stallTime.get().isExpired(),
-          () -> awaitStall(load, deadline, stallTime) ? null : deadline.awaitResult(load, subject));
+          () -> {
+            T result =
+                awaitStall(load, deadline, stallTime) ? null : deadline.awaitResult(load, subject);
+            if (result == null) {
+              RequestContext.getCurrent().recordStall();
+            }
+            return result;
+          });
     } catch (CancellationException _) {
       return null;
     } catch (PitonException e) {

@@ -37,11 +37,14 @@ public final class PatchParser extends OutputStream {
     void visitFile(File file);
   }
 
+  /** The buffer of a longer line is dropped, since only its file's comparison covers it. */
+  private static final int MAX_KEPT_LINE_BYTES = 16 << 10;
+
   private static final String FILE_HEADER = "diff --git ";
 
   private final Listener listener;
   private final Runnable progressListener;
-  private final ByteArrayOutputStream line = new ByteArrayOutputStream();
+  private ByteArrayOutputStream line = new ByteArrayOutputStream();
   private String names = "";
   private String status = DiffPage.File.MODIFIED;
   private @Nullable RepositoryPath renamedFrom;
@@ -68,6 +71,9 @@ public final class PatchParser extends OutputStream {
       if (bytes[index] == '\n') {
         line.write(bytes, start, index - start);
         parseLine(line.toByteArray());
+        if (line.size() > MAX_KEPT_LINE_BYTES) {
+          line = new ByteArrayOutputStream();
+        }
         line.reset();
         start = index + 1;
       }

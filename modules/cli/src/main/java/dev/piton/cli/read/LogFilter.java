@@ -2,7 +2,6 @@ package dev.piton.cli.read;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import dev.piton.api.GitCommitter;
@@ -39,9 +38,9 @@ import org.jspecify.annotations.Nullable;
 final class LogFilter {
   private final Invocation invocation;
   private final LogFilterOptions options;
-  private final List<Pattern> authors;
-  private final List<Pattern> messages;
-  private final @Nullable Pattern changedText;
+  private final List<PacedPattern> authors;
+  private final List<PacedPattern> messages;
+  private final @Nullable PacedPattern changedText;
   private final Instant since;
   private final Instant until;
   private final long excludedPosition;
@@ -77,7 +76,7 @@ final class LogFilter {
             : TimeArguments.parseTime(options.until, true, Instant.now());
   }
 
-  private Pattern compilePattern(String text, boolean isLiteral) {
+  private PacedPattern compilePattern(String text, boolean isLiteral) {
     String pattern = isLiteral ? LinePattern.quoteLiteral(text) : text;
     var _ = new LinePattern(pattern); // Bounds its size, and names what is invalid.
     if (!isLiteral && !options.isExtended) {
@@ -87,8 +86,10 @@ final class LogFilter {
       BasicSyntax.rejectExtendedOperators(text);
     }
     try {
-      return Pattern.compile(
-          pattern, Pattern.MULTILINE | (options.ignoresCase ? Pattern.CASE_INSENSITIVE : 0));
+      return new PacedPattern(
+          Pattern.compile(
+              pattern, Pattern.MULTILINE | (options.ignoresCase ? Pattern.CASE_INSENSITIVE : 0)),
+          invocation.getStdout()::reportProgressIfDue);
     } catch (PatternSyntaxException e) {
       throw PitonException.invalidRequest(
           "pattern=" + PitonException.quoteValue(text) + " is invalid: " + e.getDescription());
@@ -149,15 +150,15 @@ final class LogFilter {
   }
 
   /** As in Git, a pattern matches within one line. */
-  private static boolean matchesAny(List<Pattern> patterns, String text) {
+  private static boolean matchesAny(List<PacedPattern> patterns, String text) {
     return patterns.isEmpty()
         || Arrays.stream(text.split("\n"))
-            .anyMatch(line -> patterns.stream().anyMatch(pattern -> pattern.matcher(line).find()));
+            .anyMatch(line -> patterns.stream().anyMatch(pattern -> pattern.hasMatch(line)));
   }
 
   /** Returns {@code entry} with only the files that -S or -G select, or null if there is none. */
   private @Nullable LogEntry keepMatchingFiles(
-      LogEntry entry, List<RepositoryPath> paths, Pattern pattern) {
+      LogEntry entry, List<RepositoryPath> paths, PacedPattern pattern) {
     List<DiffPage.File> files = new ArrayList<>();
     PatchParser parser =
         new PatchParser(
@@ -167,8 +168,10 @@ final class LogFilter {
 
               @Override
               public void visitLine(boolean isAdded, byte[] text) {
-                for (Matcher matcher = pattern.matcher(new String(text, UTF_8)); matcher.find(); ) {
-                  difference += isAdded || options.countedText == null ? 1 : -1;
+                if (options.countedText != null) {
+                  difference += (isAdded ? 1 : -1) * pattern.countMatches(new String(text, UTF_8));
+                } else if (difference == 0 && pattern.hasMatch(new String(text, UTF_8))) {
+                  difference = 1;
                 }
               }
 

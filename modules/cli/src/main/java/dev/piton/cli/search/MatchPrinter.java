@@ -93,6 +93,9 @@ final class MatchPrinter {
     private int number = 1;
     private int lastPrintedNumber = -1;
 
+    /** The first match whose context has not ended, or -1. A search for each line is quadratic. */
+    private int nearest = matchingLines.nextSetBit(0);
+
     ContextLines(RepositoryPath file) {
       this.file = file;
     }
@@ -121,7 +124,9 @@ final class MatchPrinter {
     }
 
     private void endLine() {
-      int nearest = matchingLines.nextSetBit(Math.max(0, number - options.getAfterCount()));
+      if (nearest >= 0 && nearest < number - options.getAfterCount()) {
+        nearest = matchingLines.nextSetBit(number - options.getAfterCount());
+      }
       if (nearest >= 0 && nearest - number <= options.getBeforeCount()) {
         output.print(hasPrintedHunk && number != lastPrintedNumber + 1 ? "--\n" : "");
         String text = new String(line.array(), 0, line.position(), UTF_8);

@@ -270,7 +270,15 @@ final class AttemptPlanner<E> {
   }
 
   private void scheduleAttempt(boolean hasBegun, boolean isPermitted) {
-    if (!isPermitted || finalRejection != null || (call.bodyStream() != null && hasBegun)) {
+    // The extra timeout is for an attempt's work. After the ordinary one, only a failover remains.
+    boolean isLate =
+        call.extraTimeout().isPositive()
+            && getElapsedNanos() >= timeoutNanos - call.extraTimeout().toNanos()
+            && !hasUntriedEndpoint();
+    if (!isPermitted
+        || isLate
+        || finalRejection != null
+        || (call.bodyStream() != null && hasBegun)) {
       nextAttemptNanos = NEVER;
       return;
     }

@@ -237,6 +237,31 @@ class AttemptPlannerTest {
         .hasMessageContaining("no response from [a]");
   }
 
+  @Test
+  void extraTimeoutCoversNoFurtherAttemptsAfterRejections() {
+    ScriptedClient client = new ScriptedClient(RoutingPolicy.APPLICATION, "a");
+    AttemptPlanner<String> call =
+        new AttemptPlanner<>(
+            client.context,
+            Call.ofGet("/", Call.Kind.BULK).withExtraTimeout(Duration.ofSeconds(120)),
+            RoutingPolicy.CENTRAL.retry,
+            null,
+            Duration.ofSeconds(128));
+
+    assertThatThrownBy(
+            () -> {
+              for (int step = 0; step < 900; step++) {
+                call.checkProgress();
+                if (call.pollAttempt() != null) {
+                  call.recordRejection("a", PitonException.unavailable("no leader"));
+                }
+                client.advanceMillis(10);
+              }
+            })
+        .hasMessageContaining("no leader");
+    assertThat(call.getRemainingTime()).isLessThanOrEqualTo(Duration.ofMinutes(2));
+  }
+
   private static void awaitResponse(
       ScriptedClient client, AttemptPlanner<String> call, int seconds) {
     for (int step = 0; step < 10 * seconds; step++) {

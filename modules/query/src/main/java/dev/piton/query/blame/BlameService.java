@@ -41,6 +41,9 @@ public final class BlameService {
   /** The versions between two checkpoints of a walk. */
   private static final int SEGMENT_VERSION_COUNT = 512;
 
+  /** A walk through more versions off main caches only the last. */
+  private static final int MAX_KEPT_VERSION_COUNT = 8;
+
   private static final int MAX_INTERRUPTED_WALK_COUNT = 256;
   private static final Duration CHECKPOINT_LIFETIME = Duration.ofHours(1);
 
@@ -274,7 +277,7 @@ public final class BlameService {
     return (previous == null ? 0 : previous.blob().sizeBytes()) + write.blob().sizeBytes();
   }
 
-  /** A draft's blame is not stored: its origins have no sequence, and stacks are short. */
+  /** A draft's blame is not stored: its origins have no sequence. Nor is that of a branch. */
   private @Nullable Blame readDraftBlame(Write target) {
     Deque<Write> pending = new ArrayDeque<>();
     Write previous = target;
@@ -288,8 +291,13 @@ public final class BlameService {
       pending.push(previous);
       previous = history.findPredecessor(previous);
     }
+    // A long walk keeps only its newest version, so that it evicts no other walk's progress.
+    boolean isLong = pending.size() > MAX_KEPT_VERSION_COUNT;
     for (Write write : pending) {
       blame = deriveDraftBlame(previous, blame, write);
+      if (isLong && blame != null && previous != null) {
+        draftBlames.removeBlame(previous);
+      }
       previous = write;
     }
     return blame;

@@ -37,6 +37,13 @@ final class DraftBlames {
     }
   }
 
+  synchronized void removeBlame(FileHistory.Write write) {
+    Blame blame = blames.remove(write);
+    if (blame != null) {
+      sizeBytes -= estimateHeapBytes(write, blame);
+    }
+  }
+
   private static long estimateHeapBytes(FileHistory.Write write, Blame blame) {
     return ENTRY_BYTES
         + HeapSizes.estimatePathBytes(write.path())

@@ -1,6 +1,7 @@
 package dev.piton.query.patch;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.piton.api.Repository;
 import dev.piton.api.RequestContext;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The renames of one diff, found in a pass over it before it is written. Immutable. */
 public final class DiffRenames {
-  public static final DiffRenames NONE = new DiffRenames();
+  public static final DiffRenames NONE = new DiffRenames(0);
 
   /** About 100,000 added and deleted files with paths of usual length. */
   private static final long MAX_HELD_BYTES = 64 << 20;
@@ -35,7 +36,16 @@ public final class DiffRenames {
   private final Map<RepositoryPath, Difference> sourcesByTarget = new HashMap<>();
   private final Set<RepositoryPath> sourcePaths = new HashSet<>();
 
-  private DiffRenames() {}
+  private final long heldBytes;
+
+  private DiffRenames(long heldBytes) {
+    this.heldBytes = heldBytes;
+  }
+
+  /** Returns the charge of the detection, which a later charge of the request must include. */
+  long getHeldBytes() {
+    return heldBytes;
+  }
 
   /** Reads all of {@code scanner}. Throws TOO_LARGE if its added and deleted files do not fit. */
   public static DiffRenames detect(Repository repository, TreeScanner scanner) {
@@ -58,7 +68,14 @@ public final class DiffRenames {
       }
       RequestContext.getCurrent().holdMemory(heldBytes);
     }
-    DiffRenames renames = new DiffRenames();
+    if (candidates.values().stream().anyMatch(file -> file.newValue() == null)) {
+      BlobPrefetcher.reserveBatchMemory(
+          candidates.values().stream()
+              .mapToLong(file -> requireNonNullElse(file.oldValue(), file.newValue()).sizeBytes())
+              .sum(),
+          heldBytes);
+    }
+    DiffRenames renames = new DiffRenames(heldBytes);
     TreeRenames.detectRenames(
             List.copyOf(candidates.values()),
             order -> new BlobPrefetcher(repository, order)::readBytes)

@@ -25,6 +25,7 @@ import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -78,6 +79,14 @@ public final class PatchWriter {
         !batch.isEmpty();
         batch = scanner.readDifferences(TreeScanner.BATCH_COUNT)) {
       List<FilePair> files = renames.pairFiles(batch);
+      LongSummaryStatistics sizes =
+          files.stream()
+              .mapToLong(file -> getSizeBytes(file.oldValue()) + getSizeBytes(file.newValue()))
+              .summaryStatistics();
+      // A pair is decoded before its comparison has any memory, and a small one never gets any.
+      BlobPrefetcher.reserveBatchMemory(
+          sizes.getSum(),
+          renames.getHeldBytes() + Math.min(4 * sizes.getMax(), 2L * Limits.MAX_OBJECT_BYTES));
       BlobPrefetcher blobs =
           new BlobPrefetcher(
               repository,
@@ -106,6 +115,10 @@ public final class PatchWriter {
       }
     }
     buffered.flush();
+  }
+
+  private static long getSizeBytes(@Nullable TreeValue value) {
+    return value == null ? 0 : value.sizeBytes();
   }
 
   private static @Nullable PatchFile readFile(
@@ -139,6 +152,9 @@ public final class PatchWriter {
     try (var _ =
         ComparisonMemory.reserveForContent(getHeldBytes(oldFile) + getHeldBytes(newFile))) {
       writeComparison(oldPath, oldFile, path, newFile, contextLineCount, output);
+      if (getHeldBytes(newFile) + getHeldBytes(oldFile) > Limits.MAX_OBJECT_BYTES) {
+        output.flush(); // A parser of the patch holds its last line until the newline arrives.
+      }
     }
   }
 

@@ -2,9 +2,11 @@ package dev.piton.query.read;
 
 import dev.piton.api.Blobs;
 import dev.piton.api.Repository;
+import dev.piton.api.RequestContext;
 import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
 import dev.piton.model.ErrorCode;
+import dev.piton.model.Limits;
 import dev.piton.model.ObjectId;
 import dev.piton.model.PitonException;
 import dev.piton.model.StoredObject;
@@ -40,6 +42,19 @@ public final class BlobPrefetcher {
             .map(TreeValue.File::blob)
             .filter(blob -> blob.manifest() == null)
             .toList();
+  }
+
+  /**
+   * Waits until the request may hold a batch of {@code totalBytes} of blobs beside {@code
+   * otherBytes}. A query's slot covers that, but hundreds of other requests may run at once.
+   */
+  public static void reserveBatchMemory(long totalBytes, long otherBytes) {
+    RequestContext context = RequestContext.getCurrent();
+    long sizeBytes = otherBytes + Math.min(totalBytes, BATCH_BYTES + Limits.MAX_OBJECT_BYTES);
+    context.computeWithMemory(() -> {
+      context.holdMemory(sizeBytes);
+      return sizeBytes;
+    });
   }
 
   /** Returns the whole verified content. The caller bounds the blob's size. */

@@ -18,6 +18,8 @@ import dev.piton.api.HistoryEntry;
 import dev.piton.api.HistoryQuery;
 import dev.piton.api.Repository;
 import dev.piton.api.RequestContext;
+import dev.piton.api.Want;
+import dev.piton.model.BlobId;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
@@ -26,6 +28,7 @@ import dev.piton.model.Limits;
 import dev.piton.model.MemoryLimitException;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
+import dev.piton.model.StoredObject;
 import dev.piton.query.Fixtures;
 import dev.piton.testing.InMemoryRepository;
 import java.util.Arrays;
@@ -39,6 +42,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -89,6 +93,38 @@ class BlameServiceTest {
 
     assertThat(readWithRetries(repository.readMain().changeset(), 1200).lastChange().sequence())
         .isEqualTo(1500);
+  }
+
+  @Test
+  void longWalkOffMainEvictsNoOtherBlame() {
+    AtomicInteger blobCount = new AtomicInteger();
+    InMemoryRepository source =
+        new InMemoryRepository() {
+          @Override
+          public void fetch(List<Want> wants, Consumer<StoredObject> sink) {
+            super.fetch(
+                wants,
+                sink.andThen(object -> blobCount.addAndGet(object.id() instanceof BlobId ? 1 : 0)));
+          }
+        };
+    BlameService blames = createService(source);
+    String content =
+        IntStream.range(0, 40_000).mapToObj(index -> index + "\n").collect(Collectors.joining());
+    source.landFiles(writeText("f", content.replaceAll("[13579]\n", "-\n")));
+    ChangesetId top = source.landFiles(writeText("f", content)).changeset();
+    ChangesetId other =
+        source.createDraft(ADMIN, Change.of(top, AUTHOR, "", List.of(writeText("g", "g\n"))));
+    for (int index = 0; index < 80; index++) {
+      top =
+          source.createDraft(
+              ADMIN, Change.of(top, AUTHOR, "", List.of(writeText("f", content + index))));
+    }
+    blames.readBlame(other, RepositoryPath.of("g"));
+
+    assertThat(blames.readBlame(top, FILE).ranges()).hasSizeGreaterThan(39_000);
+    assertThat(blobCount.getAndSet(0)).isPositive();
+    blames.readBlame(other, RepositoryPath.of("g"));
+    assertThat(blobCount).hasValue(0);
   }
 
   @Test

@@ -35,6 +35,7 @@ final class PushedObjects {
   private final GitObjects objects;
   private final Map<GitId, TreeRef> treeRefs = new HashMap<>();
   private final Map<GitId, List<GitTreeEntry>> trees = new HashMap<>();
+  private final Map<GitId, Long> treeCharges = new HashMap<>();
 
   /** Each is {@link GitObject.Inline} or {@link GitObject.Stored}. */
   private final Map<GitId, GitObject> blobs = new HashMap<>();
@@ -59,7 +60,9 @@ final class PushedObjects {
     for (GitId id : ids.stream().filter(id -> !trees.containsKey(id)).toList()) {
       byte[] content = pack.findContent(id, GitType.TREE);
       if (content != null) {
-        context.addParsedBytes((long) content.length / MIN_ENTRY_BYTES * ENTRY_HEAP_BYTES);
+        long heapBytes = (long) content.length / MIN_ENTRY_BYTES * ENTRY_HEAP_BYTES;
+        context.addParsedBytes(heapBytes);
+        treeCharges.put(id, heapBytes);
         trees.put(id, parseTree(id, content));
       } else if (treeRefs.containsKey(id)) {
         refs.add(treeRefs.get(id));
@@ -87,6 +90,20 @@ final class PushedObjects {
               });
       requireNonNull(loaded).forEach((id, tree) -> addTree(id, tree.entries()));
     }
+  }
+
+  /** Drops the trees that were parsed from the pack, except {@code keptIds}, and their charges. */
+  void releaseTrees(Set<GitId> keptIds) {
+    treeCharges
+        .entrySet()
+        .removeIf(charge -> {
+          if (keptIds.contains(charge.getKey())) {
+            return false;
+          }
+          trees.remove(charge.getKey());
+          RequestContext.getCurrent().addParsedBytes(-charge.getValue());
+          return true;
+        });
   }
 
   List<GitTreeEntry> getEntries(GitId tree) {

@@ -53,6 +53,7 @@ final class PushedTreeDiff {
 
   List<Difference> listDifferences(@Nullable GitId oldRoot, GitId newRoot) {
     List<Difference> differences = new ArrayList<>();
+    Set<GitId> newTrees = new HashSet<>();
     pendingDirectories.add(new Directory(RepositoryPath.ROOT, oldRoot, newRoot));
     while (!pendingDirectories.isEmpty()) {
       List<Directory> batch = new ArrayList<>();
@@ -65,12 +66,15 @@ final class PushedTreeDiff {
         }
         if (directory.newTree != null) {
           ids.add(directory.newTree);
+          newTrees.add(directory.newTree);
         }
       }
       objects.loadTrees(ids);
       batch.forEach(directory -> compareDirectory(directory, differences));
       RequestContext.getCurrent().restartDeadline();
     }
+    // The next commit is compared with these.
+    objects.releaseTrees(newTrees);
     return differences;
   }
 

@@ -9,6 +9,7 @@ import dev.piton.api.policy.PolicyService;
 import dev.piton.client.HttpRepository;
 import dev.piton.client.transport.Endpoint;
 import dev.piton.config.Role;
+import dev.piton.io.BackgroundThreads;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,7 +67,7 @@ public final class PolicyFollower implements AutoCloseable {
     PolicyService.CHANGES.forEach(method -> addChangeHandler(registry, method));
     addChangeHandler(registry, PolicyChange.APPLY);
     for (int index = 0; index < (isHost ? HOST_POLL_COUNT : 1); index++) {
-      threads.add(Thread.ofPlatform().name("policy-follower").daemon().start(this::followUpstream));
+      threads.add(BackgroundThreads.startLoop("policy-follower", this::followUpstream));
     }
   }
 

@@ -65,6 +65,7 @@ public final class AdmissionController implements AutoCloseable {
   private final List<MemoryBudget> budgets;
   private final IdleRequests idleRequests;
   private final OfferedSlots offeredSlots;
+  private final LargeQueue largeQueue;
   private final Map<RequestClass, ClassQueue> queues = new EnumMap<>(RequestClass.class);
   private final LongAdder abortedCount = new LongAdder();
 
@@ -137,6 +138,7 @@ public final class AdmissionController implements AutoCloseable {
             eventMemory,
             compressorMemory);
     idleRequests = new IdleRequests(limits.maxQueued());
+    largeQueue = new LargeQueue(limits.getMaxRunning(RequestClass.LARGE), System::nanoTime);
     offeredSlots =
         new OfferedSlots(
             () -> limits.getMaxIdleMissCount() - countDisplacedMisses(),
@@ -356,6 +358,10 @@ public final class AdmissionController implements AutoCloseable {
 
   AdmissionLimits getLimits() {
     return limits;
+  }
+
+  LargeQueue getLargeQueue() {
+    return largeQueue;
   }
 
   OfferedSlots getOfferedSlots() {

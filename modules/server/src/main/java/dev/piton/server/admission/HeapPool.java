@@ -45,6 +45,16 @@ public final class HeapPool {
       return Math.max(limitBytes, guaranteedBytes);
     }
 
+    /** As {@link #canHold}, if only {@code holder} held anything: {@code holderBytes}. */
+    boolean fitsBeside(long totalBytes, Share holder, long holderBytes) {
+      long limitBytes = capacityBytes;
+      for (Share other : shares) {
+        limitBytes -=
+            other == this ? 0 : Math.max(other.withheldBytes, other == holder ? holderBytes : 0);
+      }
+      return totalBytes <= Math.max(limitBytes, guaranteedBytes);
+    }
+
     /** Sets the held bytes, unless that is an increase which does not fit. One caller at a time. */
     boolean tryHold(long totalBytes) {
       if (totalBytes <= Math.max(guaranteedBytes, getHeldBytes())) {

@@ -146,6 +146,14 @@ final class MemoryBudget {
         && share.canHold(computePoolBytes(addedBytes));
   }
 
+  /**
+   * Returns whether an idle node has {@code sizeBytes} beside {@code otherBytes} of {@code other}.
+   */
+  boolean fitsBeside(long sizeBytes, MemoryBudget other, long otherBytes) {
+    return share.fitsBeside(
+        sizeBytes < capacityBytes ? sizeBytes : aloneBytes, other.share, otherBytes);
+  }
+
   synchronized List<Ticket> listHolders() {
     return List.copyOf(holders.keySet());
   }

@@ -1,6 +1,7 @@
 package dev.piton.server.admission;
 
 import dev.piton.api.Deadline;
+import dev.piton.api.JobScheduler;
 import dev.piton.api.RequestContext;
 import dev.piton.api.RequestWaits;
 import dev.piton.api.RestartException;
@@ -43,6 +44,9 @@ public final class Ticket implements RequestContext {
 
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
 
+  /** Before the deadline: late enough to have measured the rates, and two heartbeats before it. */
+  private static final Duration FORECAST_MARGIN = Duration.ofSeconds(3);
+
   /** The content, its copies, and the tables of a diff of short lines. */
   private static final int COMPARISON_SIZE_FACTOR = 16;
 
@@ -61,6 +65,10 @@ public final class Ticket implements RequestContext {
 
   private final RetainedMemory retained;
   private final ChunkMemory chunks;
+  private final StallTime stalls = new StallTime(System::nanoTime);
+  private LargeQueue.@Nullable Entry largeEntry;
+  private long expectedBytes;
+  private long sentBytes;
   private int deferralDepth;
   private boolean mayRestart;
 
@@ -126,6 +134,7 @@ public final class Ticket implements RequestContext {
 
   @Override
   public void restartDeadline() {
+    stalls.recordProgress();
     deadline = Deadline.after(request.getTimeout());
     if (requestClass == RequestClass.LARGE) {
       controller.recordLargeProgress(); // It may plan for long before it sends a byte.
@@ -147,7 +156,9 @@ public final class Ticket implements RequestContext {
       return;
     }
     deadline = Deadline.after(TIMEOUT);
+    stalls.recordProgress();
     chunks.recordProgress();
+    this.sentBytes = sentBytes;
     boolean wasRestartable = mayRestart;
     mayRestart = false; // It would truncate the write.
     try {
@@ -157,6 +168,7 @@ public final class Ticket implements RequestContext {
     }
     if (requestClass == RequestClass.LARGE) {
       controller.recordLargeProgress();
+      recordLargeWork();
     }
     if (requestClass == RequestClass.LARGE
         || (sentBytes > FULL_PRIORITY_BYTES
@@ -194,7 +206,12 @@ public final class Ticket implements RequestContext {
     }
   }
 
+  /**
+   * A wait outlasts its deadline only as far as the {@link LargeQueue} allows, and others advance.
+   */
   private boolean awaitWithHeartbeats(LongPredicate wait) {
+    long startNanos = System.nanoTime();
+    Duration turnTimeout = null;
     while (waitsInTurn() && !deadline.isExpired() && !Thread.currentThread().isInterrupted()) {
       if (wait.test(Math.min(HEARTBEAT_INTERVAL.toNanos(), deadline.getRemainingNanos()))) {
         restartDeadline();
@@ -208,15 +225,26 @@ public final class Ticket implements RequestContext {
       } finally {
         isSendingHeartbeat = false;
       }
-      long extendedNanos = controller.getLargeProgressNanos() + TIMEOUT.toNanos();
-      extendDeadline(Math.max(0, extendedNanos - deadline.nanos()));
+      if (turnTimeout == null && deadline.getRemainingNanos() < FORECAST_MARGIN.toNanos()) {
+        turnTimeout = joinLargeQueue().forecastTimeout();
+        if (turnTimeout == null) {
+          deadline = Deadline.after(Duration.ZERO);
+        }
+      }
+      if (turnTimeout != null) {
+        long extendedNanos =
+            Math.min(
+                controller.getLargeProgressNanos() + TIMEOUT.toNanos() - deadline.nanos(),
+                startNanos + turnTimeout.toNanos() - deadline.nanos());
+        extendDeadline(Math.max(0, extendedNanos));
+      }
     }
     return wait.test(request.isAbandoned() ? 0 : deadline.getRemainingNanos());
   }
 
   /**
    * Lands stay in their class, since all of them need the stores. Queries and streams run for as
-   * long as their input requires, so each of their waits has a timeout of its own.
+   * long as their input requires, so only their waits count toward the timeout.
    */
   @Override
   public void beginUpstreamWork() {
@@ -286,12 +314,18 @@ public final class Ticket implements RequestContext {
 
   @Override
   public void recordFailedWait(RuntimeException failure) {
+    recordStall();
     boolean isUnavailable =
         failure instanceof PitonException error && error.getCode() == ErrorCode.UNAVAILABLE;
     if (hasOfferedSlot && controller.getOfferedSlots().recordFailure(this, isUnavailable)) {
       throw PitonException.unavailable(
           "the upstream is unavailable, and too many misses already wait for it", failure);
     }
+  }
+
+  @Override
+  public void recordStall() {
+    stalls.recordFailure();
   }
 
   @Override
@@ -515,6 +549,15 @@ public final class Ticket implements RequestContext {
       beginWait();
       checkDeadline();
       MemoryBudget budget = controller.getResultMemory(requestClass);
+      long ownBytes =
+          Math.min(requestMemoryBytes, controller.getLimits().requestMemoryBytes()) + excessBytes;
+      if (!budget.fitsBeside(neededBytes, controller.getRequestMemory(), ownBytes)) {
+        // It would wait for its own memory. A cache can relay a fetch after this error.
+        throw new MemoryLimitException(
+            ErrorCode.TOO_LARGE,
+            "the node's heap cannot hold result size_bytes=%d beside request size_bytes=%d"
+                .formatted(neededBytes, ownBytes));
+      }
       if (!budget.awaitBytes(this, neededBytes)) {
         throw PitonException.overloaded(budget.describeShortage());
       }
@@ -558,12 +601,13 @@ public final class Ticket implements RequestContext {
   private void beginWait() {
     checkNotPreempted();
     if (requestClass == RequestClass.QUERY || requestClass == RequestClass.STREAM) {
-      deadline = Deadline.after(TIMEOUT);
+      deadline = Deadline.after(TIMEOUT.minus(stalls.beginWait()));
     }
   }
 
   @Override
   public void expectResponseBytes(long sizeBytes) {
+    expectedBytes = Math.max(expectedBytes, sizeBytes);
     if (sizeBytes > LARGE_RESPONSE_BYTES
         && (requestClass == RequestClass.READ
             || requestClass == RequestClass.BULK
@@ -572,6 +616,24 @@ public final class Ticket implements RequestContext {
     }
     if (sizeBytes > FREE_BYTES && deferredResponseBytes > 0 && responseMemoryBytes == 0) {
       reserveResponseMemory(deferredResponseBytes);
+    }
+  }
+
+  private LargeQueue.Entry joinLargeQueue() {
+    if (largeEntry == null) {
+      largeEntry = controller.getLargeQueue().addEntry(JobScheduler.findCurrentJob() != null);
+      recordLargeWork();
+    }
+    return largeEntry;
+  }
+
+  private void recordLargeWork() {
+    JobScheduler.Job job = JobScheduler.findCurrentJob();
+    if (largeEntry != null && job != null) {
+      largeEntry.recordWork(job.getDoneBytes(), Math.max(0, job.getRank()));
+    } else if (largeEntry != null) {
+      largeEntry.recordWork(
+          sentBytes, expectedBytes == Long.MAX_VALUE ? 0 : Math.max(0, expectedBytes - sentBytes));
     }
   }
 
@@ -671,6 +733,9 @@ public final class Ticket implements RequestContext {
     controller.getRequestMemory().releaseBytes(this);
     releaseMemory();
     retained.releaseCharge();
+    if (largeEntry != null) {
+      largeEntry.remove();
+    }
     if (hasUpload) {
       controller.getUploadMemory().releaseBytes(this);
     }
@@ -699,6 +764,9 @@ public final class Ticket implements RequestContext {
     pendingClass = pendingClass == RequestClass.LARGE && newClass.isMiss() ? pendingClass : null;
     releaseSlot();
     requestClass = newClass;
+    if (newClass == RequestClass.LARGE) {
+      joinLargeQueue();
+    }
     if (newClass.isMiss() && controller.getOfferedSlots().isRepeatedFailure(this)) {
       throw PitonException.unavailable(
           "the upstream has just failed to send these objects, and other misses are queued");
@@ -733,5 +801,8 @@ public final class Ticket implements RequestContext {
       request.checkExpiry();
     }
     retained.releaseCharge();
+    if (largeEntry != null) {
+      largeEntry.markRunning();
+    }
   }
 }

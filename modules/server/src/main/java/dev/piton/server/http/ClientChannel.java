@@ -16,6 +16,7 @@ import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpVersion;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.io.EndPoint;
+import org.eclipse.jetty.io.SocketChannelEndPoint;
 import org.eclipse.jetty.server.ConnectionMetaData;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
@@ -33,6 +34,7 @@ final class ClientChannel {
   static final int SMALL_WRITE_BYTES = 4 << 10;
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
+  private static final long WRITE_RETRY_NANOS = Duration.ofMillis(500).toNanos();
   private static final long SLOW_WRITE_NANOS = Duration.ofMillis(25).toNanos();
 
   private record Wait(CompletableFuture<?> completion, long stalledSinceNanos) {}
@@ -72,7 +74,7 @@ final class ClientChannel {
       CompletableFuture<Boolean> readable = new CompletableFuture<>();
       request.demand(
           Invocable.from(Invocable.InvocationType.NON_BLOCKING, () -> readable.complete(true)));
-      awaitClient(readable);
+      awaitClient(readable, false);
     }
   }
 
@@ -92,7 +94,7 @@ final class ClientChannel {
     long chargedBytes = written.isDone() ? 0 : heldBytes;
     account.addBytes(chargedBytes);
     try {
-      awaitClient(written);
+      awaitClient(written, true);
     } finally {
       account.addBytes(-chargedBytes);
     }
@@ -183,7 +185,8 @@ final class ClientChannel {
     }
   }
 
-  private void awaitClient(CompletableFuture<?> completion) throws ClientException {
+  private void awaitClient(CompletableFuture<?> completion, boolean isWrite)
+      throws ClientException {
     if (completion.state() == Future.State.SUCCESS) {
       return;
     }
@@ -191,7 +194,11 @@ final class ClientChannel {
     wait = new Wait(completion, stalledSinceNanos);
     try (RequestWaits.Timer _ = RequestWaits.startTimer(RequestWaits.Cause.CLIENT)) {
       checkIsOpen();
-      completion.get(TIMEOUT.toNanos() - stalledNanos, TimeUnit.NANOSECONDS);
+      long endNanos = stalledSinceNanos + TIMEOUT.toNanos();
+      while (isWrite && endNanos - System.nanoTime() > 0 && !awaitWriteInterval(completion)) {
+        retryWrite();
+      }
+      completion.get(endNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
     } catch (ExecutionException | TimeoutException e) {
       failure = e;
       throw new ClientException("the client disconnected or stalled", e);
@@ -202,6 +209,30 @@ final class ClientChannel {
     } finally {
       wait = null;
       stalledNanos = System.nanoTime() - stalledSinceNanos;
+    }
+  }
+
+  private static boolean awaitWriteInterval(CompletableFuture<?> completion)
+      throws ExecutionException, InterruptedException {
+    try {
+      completion.get(WRITE_RETRY_NANOS, TimeUnit.NANOSECONDS);
+      return true;
+    } catch (TimeoutException _) {
+      return false;
+    }
+  }
+
+  /**
+   * Linux reports a socket as writable only once a third of its buffer, of up to 4 MiB, has
+   * drained. It accepts a write sooner, so a client that reads slowly does not seem stalled.
+   */
+  private void retryWrite() {
+    EndPoint endPoint = request.getConnectionMetaData().getConnection().getEndPoint();
+    while (endPoint instanceof EndPoint.Wrapper wrapper) {
+      endPoint = wrapper.unwrap();
+    }
+    if (endPoint instanceof SocketChannelEndPoint socket) {
+      socket.getWriteFlusher().completeWrite();
     }
   }
 }

@@ -73,7 +73,9 @@ public record Membership(
                   request.name(),
                   LIST.sendRequest(client, caller, null).version(),
                   request.allowRegionMajority());
-      return client.postJson(caller, getPath(), versioned, Membership.class);
+      return this == LIST
+          ? client.postShortJson(caller, getPath(), versioned, Membership.class)
+          : client.postJson(caller, getPath(), versioned, Membership.class);
     }
   }
 

@@ -60,6 +60,22 @@ class HeldMemoryTest {
   }
 
   @Test
+  void resultThatCannotFitBesideItsOwnRequestIsTooLarge() {
+    FakeRequest request =
+        submitRequest(
+            BULK,
+            ticket -> {
+              ticket.addParsedBytes(48 << 20);
+              ticket.computeWithMemory(() -> {
+                ticket.holdMemory(36 << 20);
+                return true;
+              });
+            });
+
+    assertThat(request.workResult.join()).contains(ErrorCode.TOO_LARGE);
+  }
+
+  @Test
   void resultPastTheLimitIsTooLarge() {
     for (RequestClass requestClass : List.of(BULK, QUERY)) {
       assertThat(

@@ -3,6 +3,7 @@ package dev.piton.store.archive;
 import dev.piton.api.Deadline;
 import dev.piton.api.HistoryId;
 import dev.piton.consensus.ReplicatedLog;
+import dev.piton.io.BackgroundThreads;
 import dev.piton.io.FileOperations;
 import dev.piton.store.replication.LogClient;
 import dev.piton.store.replication.StoreStateMachine;
@@ -139,7 +140,7 @@ public final class Archiver implements AutoCloseable {
   }
 
   private Thread createLoop(String name, Duration retryInterval, Step step) {
-    return Thread.ofPlatform().name(name).daemon().unstarted(() -> runLoop(retryInterval, step));
+    return BackgroundThreads.createLoop(name, () -> runLoop(retryInterval, step));
   }
 
   private void runLoop(Duration retryInterval, Step step) {

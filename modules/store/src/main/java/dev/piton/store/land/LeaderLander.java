@@ -109,11 +109,11 @@ final class LeaderLander implements AutoCloseable {
     try {
       // Another leader ignores this one's locks and attempts, so the land is tied to this term.
       attempt.checkedTerm = logClient.getLeaderTerm();
-      Runnable release = admission.admitWrite(weight);
-      var _ = attempt.completion.thenRun(release);
+      // The lands that wait for a branch must not hold the permits of all others.
       if (request instanceof LandRequest.OnBranch land) {
         var _ = attempt.completion.thenRun(branchWriter.lockBranch(land.branch(), deadline));
       }
+      var _ = attempt.completion.thenRun(admission.admitWrite(weight));
       if (request.withoutBranch() instanceof LandRequest.OfDraft land) {
         lockChanges(land, attempt);
       }
