@@ -6,7 +6,7 @@
 |---|---|---|---|---|
 | storage-3, assumptions-8 | A new leader reported a lag of 1 s, while a restore lacked 20 s | A follower counted as current | The lag is infinite until this leadership has caught up | `ArchiveFaultTest.newLeaderReportsNoBoundUntilItHasCaughtUp` |
 | storage-4 | A compaction in a short outage made sequences unrestorable | Its snapshots dropped the log | The log keeps 128 MiB after the archived index, which followers read from the bucket's `head`, unless the disk is critically low | `SegmentedLogTest.compactionKeepsAFewSegmentsOfRetainedEntries` |
-| assumptions-4 | One stalled HTTPS upload stopped the backup | The timeout's close waited for the blocked writer | The upload runs on a virtual thread, whose interrupt closes the socket | Only the tester's script, which caught up after 36 s |
+| assumptions-4 | One stalled HTTPS upload stopped the backup | The timeout's close waited for the blocked writer | The upload runs on a virtual thread, whose interrupt closes the socket | `StalledUploadTest` |
 | assumptions-7 | Each failed checkpoint left a copy of the database | An attempt forgot its uploads | It remembers them | `ArchiveFaultTest.failedCheckpointKeepsItsUploads` |
 | store_leads-10 | A full bucket was never pruned | A write preceded pruning | Pruning also runs after a failed write, and an uploader opens without one | `ArchiveFaultTest.fullBucketIsPruned` |
 

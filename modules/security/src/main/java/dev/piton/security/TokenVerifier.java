@@ -100,6 +100,14 @@ public final class TokenVerifier {
     return verified.caller();
   }
 
+  /**
+   * Returns the subject and claims of a token whose signature {@link #verify} has just accepted,
+   * even if it has expired. The result is for reports, and authorizes nothing.
+   */
+  public Optional<Caller> findSignedCaller(String token) {
+    return Optional.ofNullable(keys.getValue().cache.getIfPresent(token)).map(VerifiedToken::caller);
+  }
+
   /** Returns the ids of the keys that it accepts now. */
   public List<String> readKeyIds() {
     keys.reloadIfChanged();

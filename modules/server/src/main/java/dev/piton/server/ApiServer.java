@@ -1,5 +1,6 @@
 package dev.piton.server;
 
+import dev.piton.server.http.RejectedHosts;
 import dev.piton.api.Repository;
 import dev.piton.api.query.Queries;
 import dev.piton.config.NodeConfig;
@@ -48,6 +49,7 @@ final class ApiServer implements AutoCloseable {
   private final ApiHandler handler;
   private final HttpServer http;
   private final AuditLog auditLog;
+  private final RejectedHosts rejectedHosts = new RejectedHosts();
   private final AccessSweeper sweeper;
   private volatile Backend backend;
   private List<Route> routes;
@@ -96,6 +98,10 @@ final class ApiServer implements AutoCloseable {
         "audit.dropped.lines",
         "Requests that the audit log lacks",
         () -> (double) auditLog.getDroppedCount());
+    meters.addGauge(
+        "rejected.host.subjects",
+        "Subjects whose expired or revoked host tokens arrived in the last seconds",
+        rejectedHosts::countSubjects);
     hostRoutes.addMetrics(meters);
     addBackendMetrics();
     handler =
@@ -145,7 +151,8 @@ final class ApiServer implements AutoCloseable {
         backend::findClusterTime,
         backend::getTimeBounds,
         backend.getRepository()::getPolicy,
-        backend::findRefusal);
+        backend::findRefusal,
+        rejectedHosts);
   }
 
   private List<Route> createRoutes() {

@@ -270,6 +270,10 @@ final class CacheBackend implements Backend {
   @Override
   public void addMetrics(Meters meters) {
     searches.addMetrics(meters);
+    meters.addGauge(
+        "upstream.isolated",
+        "1 if every upstream node is down or itself isolated",
+        () -> isIsolated() ? 1 : 0);
     String description = "Object lookups, by where the object was found";
     meters.addCounter(
         "cache.lookups",

@@ -170,7 +170,7 @@ public final class BackupDirectory implements AutoCloseable {
     BackupProtocol.Request request = new BackupProtocol.Request(List.copyOf(intactFiles));
     BackupManifest manifest;
     try (DataInputStream input =
-        new DataInputStream(client.openStream(client.getCaller(), BackupProtocol.PATH, request))) {
+        new DataInputStream(BackupProtocol.openResponse(client, request))) {
       String epoch = BackupProtocol.readHeader(input);
       if (previous != null && !previous.epoch().equals(epoch)) {
         throw new ConfigException(

@@ -1,5 +1,8 @@
 package dev.piton.server.backup;
 
+import dev.piton.model.PitonException;
+import dev.piton.client.PitonClient;
+import java.io.FilterInputStream;
 import dev.piton.api.Tip;
 import dev.piton.io.BlockingCalls;
 import dev.piton.io.FileOperations;
@@ -40,6 +43,31 @@ final class BackupProtocol {
   }
 
   private BackupProtocol() {}
+
+  /** A failed read of the result is UNAVAILABLE, unlike a failure of the backup's own disk. */
+  static InputStream openResponse(PitonClient client, Request request) throws IOException {
+    return classifyFailures(client.openStream(client.getCaller(), PATH, request));
+  }
+
+  static InputStream classifyFailures(InputStream response) {
+    return new FilterInputStream(response) {
+      @Override
+      public int read() throws IOException {
+        byte[] bytes = readNBytes(1);
+        return bytes.length == 0 ? -1 : Byte.toUnsignedInt(bytes[0]);
+      }
+
+      @Override
+      public int read(byte[] bytes, int offset, int length) {
+        try {
+          return in.read(bytes, offset, length);
+        } catch (IOException e) {
+          throw PitonException.unavailable(
+              "the backup stream failed; repeat the command to resume: " + e, e);
+        }
+      }
+    };
+  }
 
   /** Sent before the checkpoint is saved, which may take longer than a cache waits for headers. */
   static void writeHeader(DataOutputStream output, String epoch) throws IOException {

@@ -18,6 +18,10 @@ final class NodeProblems {
               "upstream.isolated",
               0,
               "it reaches no store through its upstream nodes, so reads of main and lands fail; check them, and copy its directory if the topology has changed"),
+          new Rule(
+              "rejected.host.subjects",
+              0,
+              "it rejects the expired or revoked tokens of joined hosts, for subject_count=%.0f; see its log"),
           new Rule("feed.lag", 1000, "its feed is %.0f changesets behind"),
           new Rule("bucket.unreachable", 0, "it cannot write and read the bucket; see its log"),
           new Rule(

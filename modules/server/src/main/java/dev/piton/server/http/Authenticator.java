@@ -28,6 +28,7 @@ public final class Authenticator {
   private static final String REVOKED_ATTRIBUTE = "dev.piton.revoked";
 
   private final TokenVerifier verifier;
+  private final RejectedHosts rejectedHosts;
   private final String epoch;
   private final HistoryGuard historyGuard;
 
@@ -47,7 +48,9 @@ public final class Authenticator {
       Supplier<Optional<Instant>> clusterTime,
       Supplier<TimeBounds> timeBounds,
       Supplier<Policy> policy,
-      Supplier<Optional<String>> refusal) {
+      Supplier<Optional<String>> refusal,
+      RejectedHosts rejectedHosts) {
+    this.rejectedHosts = rejectedHosts;
     this.policy = policy;
     this.refusal = refusal;
     this.timeBounds = timeBounds;
@@ -157,9 +160,16 @@ public final class Authenticator {
   }
 
   private Caller verifyToken(Request request, String token) {
-    Caller caller = verifier.verify(token, epoch, timeBounds.get());
+    Caller caller;
+    try {
+      caller = verifier.verify(token, epoch, timeBounds.get());
+    } catch (PitonException e) {
+      verifier.findSignedCaller(token).ifPresent(signed -> rejectedHosts.recordRejection(signed, e));
+      throw e;
+    }
     PitonException revocation = policy.get().findRevocation(caller);
     if (revocation != null) {
+      rejectedHosts.recordRejection(caller, revocation);
       request.setAttribute(REVOKED_ATTRIBUTE, caller);
       throw revocation;
     }

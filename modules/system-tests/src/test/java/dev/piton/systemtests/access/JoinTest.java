@@ -90,6 +90,13 @@ class JoinTest {
                   .runSuccessfully()
                   .getStdout())
           .contains("is revoked");
+      Polling.waitUntil(
+          "a problem",
+          () ->
+              CLUSTER
+                  .runClusterCommand("status")
+                  .getStdout()
+                  .contains("revoked tokens of joined hosts"));
 
       host.writeToken(AccessChecks.issueTokenText(CLUSTER, "stolen", "--host"));
       host.waitForHealth(200);

@@ -2,6 +2,7 @@ package dev.piton.systemtests.operations;
 
 import dev.piton.systemtests.harness.Polling;
 import dev.piton.systemtests.harness.ScratchDirectory;
+import dev.piton.systemtests.harness.Signal;
 import dev.piton.systemtests.harness.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,7 +24,7 @@ class StatusProblemsTest {
   }
 
   @Test
-  void namesAStalledBackup() throws IOException {
+  void namesAStalledBackupAndAnIsolatedCache() throws IOException {
     Path bucket = scratch.getPath().resolve("bucket");
     Path bucketFile =
         Files.writeString(
@@ -37,6 +38,13 @@ class StatusProblemsTest {
           "a problem of the bucket", () -> readProblems(cluster).contains("has not been current"));
       Files.move(absentBucket, bucket);
       Polling.waitUntil("no problem", () -> readProblems(cluster).equals("[]"));
+
+      cluster.getNodes("central").forEach(node -> cluster.stopNode(node, Signal.KILL));
+
+      String name = cluster.getNodes("region").getFirst().name();
+      Polling.waitUntil(
+          "a problem of " + name,
+          () -> readProblems(cluster).contains(name + ": it reaches no store"));
     }
   }
 }
