@@ -67,11 +67,11 @@ public final class GitPathRule {
     }
   }
 
-  static boolean isModulesName(String name) {
+  public static boolean isModulesName(String name) {
     return mayBeAlias(name) && MODULES.includes(name);
   }
 
-  static boolean isAttributesName(String name) {
+  public static boolean isAttributesName(String name) {
     return mayBeAlias(name) && ATTRIBUTES.includes(name);
   }
 

@@ -205,7 +205,12 @@ final class Eviction {
     if (!storage.getSealed().getCatalog().hasEvictedSets() || !nextCopyDeletion.isExpired()) {
       return false;
     }
-    nextCopyDeletion = Deadline.after(COPY_RETRY_INTERVAL);
-    return evictor.deleteOptionalCopies();
+    long startNanos = System.nanoTime();
+    try {
+      return evictor.deleteOptionalCopies();
+    } finally { // It may walk all of main in vain, while the bucket is down.
+      nextCopyDeletion =
+          Deadline.after(COPY_RETRY_INTERVAL.plusNanos(9 * (System.nanoTime() - startNanos)));
+    }
   }
 }

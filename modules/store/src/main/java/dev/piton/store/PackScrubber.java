@@ -113,7 +113,7 @@ final class PackScrubber implements AutoCloseable {
           catalog.listFiles().contains(file)
               ? sealed.findDamage(catalog, file, PackScrubber::limitRate)
               : Optional.empty();
-      if (damage.isPresent() && !repairFromBucket(file)) {
+      if (damage.isPresent() && !repairFromBucket(file) && sealed.getCatalog().listFiles().contains(file)) {
         count++;
         String message = "the scrub found damage: " + damage.get().getMessage();
         LOGGER.error("{}", message);
@@ -132,7 +132,8 @@ final class PackScrubber implements AutoCloseable {
             bucket.opener(),
             file,
             sealed.getDirectory(),
-            options.dataDirectory().resolve("downloading"));
+            options.dataDirectory().resolve("downloading"),
+            write -> sealed.runIfListed(file, write));
   }
 
   /** A store that has not evicted a damaged file uploads it again, which the next pass sees. */

@@ -215,6 +215,22 @@ class GitIdsTest extends ClusterTestBase {
     }
   }
 
+  @Test
+  void evictingStoreKeepsTheIdListsThatDependOnContent() throws IOException {
+    for (int index = 0; index < 3; index++) {
+      landOnTip(store, writeText(".gitattributes", "v" + index), writeText("d/a", "v" + index));
+    }
+    readId(2, store.readMain().changeset());
+    cluster.stopStore(2);
+    try (Storage storage = Storage.open(cluster.getDataDirectory(2), _ -> {})) {
+      storage.getSealed().expectEvictions();
+
+      SealingTest.sealAll(storage);
+
+      assertThat(GitDamage.countIdLists(storage)).as("three roots, and d of the tip").isEqualTo(4);
+    }
+  }
+
   private void setAnchor(GitId id) {
     BlobRef ids = store.findBlob(uploadBlob(store, id.toBytes()));
     GitArchive.SET_ANCHOR.call(store, ADMIN, new GitArchive.Anchor(1, ids));

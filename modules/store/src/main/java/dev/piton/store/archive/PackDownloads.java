@@ -1,5 +1,7 @@
 package dev.piton.store.archive;
 
+import java.util.function.Consumer;
+import java.io.UncheckedIOException;
 import dev.piton.bucket.RetryingBucket;
 import dev.piton.io.FileOperations;
 import dev.piton.model.CorruptDataException;
@@ -33,7 +35,7 @@ public final class PackDownloads {
     }
     for (SealedFile file : files) {
       if (!isIntact(file, directory)) {
-        repairFile(opener, file, directory, workDirectory);
+        repairFile(opener, file, directory, workDirectory, Runnable::run);
       }
     }
   }
@@ -49,9 +51,11 @@ public final class PackDownloads {
   /**
    * Returns whether {@code directory} has the intact {@code file} afterwards. It overwrites the
    * file in place, which also repairs the snapshots that link it, and changes no intact byte.
+   *
+   * @param writeGuard runs that write, unless the directory may now have another file of that name
    */
   public static boolean repairFile(
-      BucketOptions.Opener opener, SealedFile file, Path directory, Path workDirectory) {
+      BucketOptions.Opener opener, SealedFile file, Path directory, Path workDirectory, Consumer<Runnable> writeGuard) {
     Path download = workDirectory.resolve("download");
     Path target = directory.resolve(file.name());
     try {
@@ -59,20 +63,25 @@ public final class PackDownloads {
         Files.createDirectories(workDirectory);
         new BucketFiles(RetryingBucket.createForBackground(opener.openBucket()))
             .downloadFile(file, download);
-        try (FileChannel output =
-            FileChannel.open(target, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-          Files.copy(download, Channels.newOutputStream(output));
-          output.truncate(file.sizeBytes()).force(true);
-        }
-        FileOperations.syncPath(directory);
+        writeGuard.accept(() -> overwriteFile(download, target));
       } finally {
         Files.deleteIfExists(download);
       }
-    } catch (IOException | CorruptDataException e) {
+    } catch (IOException | UncheckedIOException | CorruptDataException e) {
       LOGGER.warn("the bucket cannot repair file={}: {}", target, e.getMessage());
       return false;
     }
-    LOGGER.warn("replaced the damaged file={} with the bucket's copy", target);
     return isIntact(file, directory);
+  }
+
+  private static void overwriteFile(Path source, Path target) {
+    try (FileChannel output =
+        FileChannel.open(target, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      output.truncate(Files.copy(source, Channels.newOutputStream(output))).force(true);
+      FileOperations.syncParent(target);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    LOGGER.warn("replaced the damaged file={} with the bucket's copy", target);
   }
 }

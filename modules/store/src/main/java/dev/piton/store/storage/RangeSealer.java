@@ -1,5 +1,7 @@
 package dev.piton.store.storage;
 
+import dev.piton.model.GitPathRule;
+import dev.piton.model.Tree;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.io.FileOperations;
@@ -177,10 +179,10 @@ public record RangeSealer(Storage storage, Executor executor, Runnable stepListe
         range,
         id -> {
           if (!isInTip.test(id)) {
-            storage.getObjects().deleteObject(buffer, id);
-            if (id instanceof TreeId tree) {
+            if (id instanceof TreeId tree && !(sealed.expectsEvictions() && hasCheckedFile(tree))) {
               storage.getGit().deleteIdList(buffer, tree);
             }
+            storage.getObjects().deleteObject(buffer, id);
           }
           if (buffer.isLarge()) {
             sealed.runIfCurrent(catalog, buffer::writeRecords);
@@ -189,6 +191,15 @@ public record RangeSealer(Storage storage, Executor executor, Runnable stepListe
     sealed.runIfCurrent(catalog, buffer::writeRecords);
     stepListener.run();
     sealed.writeRange(catalog, range.withState(SealedRange.State.SEALED));
+  }
+
+  /** The id list of such a tree depends on that file's content, which may be evicted. */
+  private boolean hasCheckedFile(TreeId id) {
+    return storage.getObjects().readTreeOnce(id).members().stream()
+        .anyMatch(member ->
+            member instanceof Tree.Entry entry
+                && (GitPathRule.isAttributesName(entry.name())
+                    || GitPathRule.isModulesName(entry.name())));
   }
 
   private void visitObjects(PackCatalog catalog, SealedRange range, Consumer<ObjectId> visitor) {

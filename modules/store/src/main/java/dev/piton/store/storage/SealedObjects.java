@@ -54,6 +54,10 @@ public final class SealedObjects {
     expectsEvictions = true;
   }
 
+  boolean expectsEvictions() {
+    return expectsEvictions;
+  }
+
   /** Returns whether {@link #mayNeedBucket} can hold for any object. It never blocks. */
   public boolean mayHaveEvictedSets() {
     PackCatalog current = getLastCatalog();
@@ -234,6 +238,14 @@ public final class SealedObjects {
       change.run();
       return expected;
     });
+  }
+
+  /** Runs {@code write} unless a snapshot or a new range has replaced {@code file}. */
+  public void runIfListed(SealedFile file, Runnable write) {
+    PackCatalog current = getCatalog();
+    if (current.listFiles().contains(file)) {
+      runIfCurrent(current, write);
+    }
   }
 
   /** Links the synced files of {@code range} from {@code source}, and then records it. */
