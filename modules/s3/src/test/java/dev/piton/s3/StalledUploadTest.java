@@ -1,27 +1,28 @@
 package dev.piton.s3;
 
-import java.security.KeyStore;
-import javax.net.ssl.SSLContext;
-import dev.piton.bucket.Bucket;
-import java.util.concurrent.CompletableFuture;
-import java.security.GeneralSecurityException;
-import java.net.InetSocketAddress;
-import java.net.InetAddress;
-import org.junit.jupiter.api.Test;
-import java.nio.file.Path;
-import java.io.IOException;
-import org.junit.jupiter.api.io.TempDir;
-import java.net.ServerSocket;
-import java.util.concurrent.TimeUnit;
-import java.net.URI;
-import dev.piton.io.BlockingCalls;
-import java.nio.file.Files;
-import dev.piton.bucket.S3Provider;
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.piton.bucket.Bucket;
+import dev.piton.bucket.S3Provider;
+import dev.piton.io.BlockingCalls;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class StalledUploadTest {
   private static final String PASSWORD = "password";

@@ -105,7 +105,8 @@ public final class TokenVerifier {
    * even if it has expired. The result is for reports, and authorizes nothing.
    */
   public Optional<Caller> findSignedCaller(String token) {
-    return Optional.ofNullable(keys.getValue().cache.getIfPresent(token)).map(VerifiedToken::caller);
+    return Optional.ofNullable(keys.getValue().cache.getIfPresent(token))
+        .map(VerifiedToken::caller);
   }
 
   /** Returns the ids of the keys that it accepts now. */

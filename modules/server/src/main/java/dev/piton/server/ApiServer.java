@@ -1,6 +1,5 @@
 package dev.piton.server;
 
-import dev.piton.server.http.RejectedHosts;
 import dev.piton.api.Repository;
 import dev.piton.api.query.Queries;
 import dev.piton.config.NodeConfig;
@@ -23,6 +22,7 @@ import dev.piton.server.http.Authenticator;
 import dev.piton.server.http.ConnectionBudget;
 import dev.piton.server.http.HistoryGuard;
 import dev.piton.server.http.HttpServer;
+import dev.piton.server.http.RejectedHosts;
 import dev.piton.server.http.Route;
 import dev.piton.server.observability.Meters;
 import dev.piton.server.observability.NodeMetrics;

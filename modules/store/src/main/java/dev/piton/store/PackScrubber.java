@@ -113,7 +113,9 @@ final class PackScrubber implements AutoCloseable {
           catalog.listFiles().contains(file)
               ? sealed.findDamage(catalog, file, PackScrubber::limitRate)
               : Optional.empty();
-      if (damage.isPresent() && !repairFromBucket(file) && sealed.getCatalog().listFiles().contains(file)) {
+      if (damage.isPresent()
+          && !repairFromBucket(file)
+          && sealed.getCatalog().listFiles().contains(file)) {
         count++;
         String message = "the scrub found damage: " + damage.get().getMessage();
         LOGGER.error("{}", message);

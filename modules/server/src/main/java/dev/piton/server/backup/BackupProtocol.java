@@ -1,14 +1,14 @@
 package dev.piton.server.backup;
 
-import dev.piton.model.PitonException;
-import dev.piton.client.PitonClient;
-import java.io.FilterInputStream;
 import dev.piton.api.Tip;
+import dev.piton.client.PitonClient;
 import dev.piton.io.BlockingCalls;
 import dev.piton.io.FileOperations;
 import dev.piton.model.ChangesetId;
+import dev.piton.model.PitonException;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

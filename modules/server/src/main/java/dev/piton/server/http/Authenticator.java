@@ -164,7 +164,9 @@ public final class Authenticator {
     try {
       caller = verifier.verify(token, epoch, timeBounds.get());
     } catch (PitonException e) {
-      verifier.findSignedCaller(token).ifPresent(signed -> rejectedHosts.recordRejection(signed, e));
+      verifier
+          .findSignedCaller(token)
+          .ifPresent(signed -> rejectedHosts.recordRejection(signed, e));
       throw e;
     }
     PitonException revocation = policy.get().findRevocation(caller);

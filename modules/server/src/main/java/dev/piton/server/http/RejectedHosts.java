@@ -1,12 +1,13 @@
 package dev.piton.server.http;
 
 import com.github.benmanes.caffeine.cache.Cache;
-import dev.piton.model.PitonException;
-import dev.piton.api.Caller;
-import org.slf4j.Logger;
-import dev.piton.api.HostService;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.piton.api.Caller;
+import dev.piton.api.HostService;
+import dev.piton.model.PitonException;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+
 /**
  * The subjects of the host tokens that this node has just rejected, although it knows their
  * signature. Such a host serves nothing, and no list of hosts has it. Thread-safe.

@@ -1,13 +1,15 @@
 package dev.piton.server.backup;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
 import java.io.DataInputStream;
+import java.io.IOException;
 import java.io.InputStream;
 import org.junit.jupiter.api.Test;
-import java.io.IOException;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 class BackupProtocolTest {
   @Test
   void failedResponseIsUnavailable() throws IOException {

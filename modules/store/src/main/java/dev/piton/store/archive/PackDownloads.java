@@ -1,7 +1,5 @@
 package dev.piton.store.archive;
 
-import java.util.function.Consumer;
-import java.io.UncheckedIOException;
 import dev.piton.bucket.RetryingBucket;
 import dev.piton.io.FileOperations;
 import dev.piton.model.CorruptDataException;
@@ -9,12 +7,14 @@ import dev.piton.model.PitonException;
 import dev.piton.store.storage.CheckpointFiles;
 import dev.piton.store.storage.SealedFile;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,7 +55,11 @@ public final class PackDownloads {
    * @param writeGuard runs that write, unless the directory may now have another file of that name
    */
   public static boolean repairFile(
-      BucketOptions.Opener opener, SealedFile file, Path directory, Path workDirectory, Consumer<Runnable> writeGuard) {
+      BucketOptions.Opener opener,
+      SealedFile file,
+      Path directory,
+      Path workDirectory,
+      Consumer<Runnable> writeGuard) {
     Path download = workDirectory.resolve("download");
     Path target = directory.resolve(file.name());
     try {

@@ -1,13 +1,13 @@
 package dev.piton.store.storage;
 
-import dev.piton.model.GitPathRule;
-import dev.piton.model.Tree;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.io.FileOperations;
 import dev.piton.model.CorruptDataException;
+import dev.piton.model.GitPathRule;
 import dev.piton.model.ObjectId;
 import dev.piton.model.PitonException;
+import dev.piton.model.Tree;
 import dev.piton.model.TreeId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
