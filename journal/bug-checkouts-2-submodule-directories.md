@@ -1,4 +1,4 @@
-# checkouts-2, checkouts-4, checkouts-8. Files in a submodule's directory survive, vanish or land
+# checkouts-2, checkouts-4, checkouts-8, ffiles-2. Files in a submodule's directory survive, vanish or land
 
 **Found by.** An independent tester of checkouts (a model).
 
@@ -8,7 +8,7 @@
 
 **Fix.** Each submodule is compared with an empty directory. The checkout uses the scanner's rule for a repository in a tracked directory, and takes any repository metadata in a submodule for one. The files of a removed submodule become `exposed`, and so do those of a Mercurial, Jujutsu or Subversion directory that gets a tracked file.
 
-**Rejected.** The first fix had no effect: `IndexRecord.isSubmodule` compared the stored mode with the code of another encoding, and had never been true. So the stamp of a spare had not covered submodules either. The property test showed it.
+**Rejected.** The first fix had no effect: `IndexRecord.isSubmodule` compared the stored mode with the code of another encoding, and had never been true. So the stamp of a spare had not covered submodules either. The property test showed it. The first fix also kept a Mercurial clone in a replaced submodule without marking it, as an independent tester of the fix (a model) found (ffiles-2). A checkout now installs those marks with its state.
 
 **Cost.** One listing for each submodule, and five statuses for each directory in which an update adds a file; not measured.
 

@@ -420,4 +420,37 @@ class LargeReuseTest extends WorkspaceFixture {
     assertThat(listChanges()).isEmpty();
     assertThat(getRoot().resolve(".piton/saved")).doesNotExist();
   }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void landedEditIsNotSavedFromASpareWhoseDirectoriesChanged(boolean hasForeignFile) throws Exception {
+    landScatteredEdits("first");
+    checkOutWithoutClean(SystemCalls.getNative());
+    writeFile(getPath(104), "edited");
+    files.put(getPath(104), "file:edited");
+    land(createCommit("edit"));
+    runShell("chmod -R u+r ..");
+    landScatteredEdits("second");
+
+    if (hasForeignFile) {
+      TestFiles.writeFile(findSpare(), "notes", "");
+      assertThatThrownBy(() -> checkOutWithoutClean(SystemCalls.getNative())).hasMessageContaining(".piton/saved");
+      assertThat(TestFiles.readFiles(getRoot().resolve(".piton/saved"))).containsOnlyKeys("1/notes");
+    } else {
+      checkOutWithoutClean(SystemCalls.getNative());
+      assertThat(getRoot().resolve(".piton/saved")).doesNotExist();
+    }
+  }
+
+  @Test
+  void newWorkspaceGetsNothingFromTheSpareOfADeletedOne() throws IOException {
+    landScatteredEdits("first");
+    checkOutWithoutClean(SystemCalls.getNative());
+    TestFiles.writeFile(findSpare(), "notes", "");
+    TestFiles.deleteTree(getRoot());
+
+    checkOutWithoutClean(SystemCalls.getNative());
+
+    assertThat(listNames(parent)).containsExactly("workspace");
+  }
 }

@@ -371,4 +371,22 @@ class LocalDataTest extends WorkspaceFixture {
     assertThat(runCommand(Workspace::getStatus).scan().nestedPaths()).hasSize(isClone ? 0 : 1);
     assertThatThrownBy(() -> land(createCommit("move"))).hasMessageContaining("may have moved");
   }
+
+  @Test
+  void cloneInAReplacedSubmoduleHasNoChangesAfterAnyKill() throws IOException {
+    boolean wasReached = true;
+    for (int callIndex = 0; wasReached; callIndex += 3) {
+      checkOut(Map.of("vendor", "submodule:", "README", "file:"));
+      writeFile("vendor/.hg/hgrc", "");
+      writeFile("vendor/private.key", "the only copy");
+      repository.replaceFiles(Map.of("vendor/library.c", "file:", "README", "file:"));
+      Failpoint failpoint = new Failpoint(Failpoint.Fault.CRASH, callIndex);
+      CheckoutRequest request = new CheckoutRequest(getRoot(), List.of(), Revision.main(), callIndex % 2 == 0, true, parent);
+
+      wasReached = failpoint.runCommand(() -> Checkout.checkOut(repository, request, (_, _, _) -> {}, failpoint));
+
+      assertThat(listChanges()).as("call=%d", callIndex).isEmpty();
+      assertThat(getRoot().resolve("vendor/private.key")).hasContent("the only copy");
+    }
+  }
 }

@@ -1,5 +1,8 @@
 package dev.piton.workspace.checkout;
 
+import dev.piton.workspace.state.Layout;
+import dev.piton.workspace.state.PathMarks;
+
 import dev.piton.api.Repository;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeDiff;
@@ -69,6 +72,12 @@ final class ReuseStager {
         sink.writeState(WorkspaceState.of(base, download.getPaths(), sink.getGeneration()));
       } else {
         sink.writeCheckedOutState(base, download.getPaths());
+      }
+    }
+    List<RepositoryPath> exposedPaths = planner.getUntracked().getExposedPaths();
+    if (!exposedPaths.isEmpty()) {
+      try (Directory intent = staging.openDirectory(Layout.METADATA)) {
+        PathMarks.EXPOSED.writePaths(intent, exposedPaths);
       }
     }
     if (!request.discardsLocalData()) {

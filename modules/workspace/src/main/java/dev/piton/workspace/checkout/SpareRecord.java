@@ -1,5 +1,12 @@
 package dev.piton.workspace.checkout;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import dev.piton.workspace.files.FileStatus;
+import dev.piton.workspace.state.IndexEntry;
+import dev.piton.workspace.state.Inode;
+import dev.piton.workspace.files.MemoryCharge;
+import dev.piton.workspace.state.TreeListing;
+
 import dev.piton.model.CorruptDataException;
 import dev.piton.model.Decoder;
 import dev.piton.model.Encoder;
@@ -47,30 +54,63 @@ final class SpareRecord {
     metadata.removeFile(INDEX);
   }
 
-  /** Returns whether a directory of {@code spare} has changed since its record, if it has one. */
-  static boolean hasForeignChanges(Directory spare) {
-    return testRecord(spare, (stamp, index) -> !stamp.matchesTree(spare, index));
+  /**
+   * Returns whether {@code spare} has a file that its record, if it has one, lacks. An edit in place
+   * does not count, since the workspace had that inode too.
+   */
+  static boolean hasForeignFiles(Directory spare) {
+    return testRecord(spare, (stamp, index) -> !stamp.matchesTree(spare, index))
+        && testRecord(spare, (_, index) -> scanForForeignFiles(spare, index));
+  }
+
+  private static boolean scanForForeignFiles(Directory spare, IndexReader index) {
+    AtomicBoolean hasReplacedFile = new AtomicBoolean();
+    try (var _ = MemoryCharge.openScope()) {
+      TreeListing listing =
+          TreeListing.scanStatuses(
+              spare,
+              index.iterateEntries(),
+              _ -> true,
+              file -> {
+                FileStatus status = file.getStatus();
+                if (status != null && !status.isDirectory() && !hasRecordedInode(file.getEntry(), status)) {
+                  hasReplacedFile.set(true);
+                }
+              });
+      return hasReplacedFile.get()
+          || listing.getUntrackedFiles().stream().anyMatch(file -> !file.getPathText().equals(Layout.METADATA));
+    }
+  }
+
+  private static boolean hasRecordedInode(IndexEntry entry, FileStatus status) {
+    return Inode.of(status).equals(entry.inode());
   }
 
   /**
    * Prepares {@code spare} to become a {@link DisplacedTree}, whose unexpected files are saved.
-   * Returns false, and changes nothing, unless it {@link #hasForeignChanges}.
+   * Returns false, and changes nothing, unless it {@link #hasForeignFiles}.
    */
   static boolean tryRecordExpectedFiles(Directory spare) {
-    return hasForeignChanges(spare)
+    return hasForeignFiles(spare)
         && testRecord(
             spare,
             (_, index) -> {
-              try (Directory metadata = spare.openDirectory(Layout.METADATA)) {
+              try (var _ = MemoryCharge.openScope();
+                  Directory metadata = spare.openDirectory(Layout.METADATA)) {
                 DisplacedTree.recordEntries(
                     metadata,
-                    writer -> index.iterateEntries().forEachRemaining(writer::appendEntry));
+                    writer -> TreeListing.scanStatuses(spare, index.iterateEntries(), _ -> true, file -> writer.appendEntry(identifyFile(file))));
               }
               return true;
             });
   }
 
-  private static boolean testRecord(
+  private static IndexEntry identifyFile(TreeListing.Tracked file) {
+    FileStatus status = file.getStatus();
+    return status != null && hasRecordedInode(file.getEntry(), status) ? file.getEntry().withContentStatus(status) : file.getEntry();
+  }
+
+private static boolean testRecord(
       Directory spare, BiPredicate<SpareStamp, IndexReader> predicate) {
     try (Directory metadata = spare.findDirectory(Layout.METADATA)) {
       byte[] bytes = metadata == null ? null : Directories.findContent(metadata, STAMP);

@@ -62,7 +62,7 @@ final class SpareRoot {
       FileStatus owner = name.startsWith(NAME_PREFIX) ? metadata.findStatus(OWNER) : null;
       FileStatus retired = owner == null ? null : metadata.findStatus(RETIRED);
       return (owner != null && retired != null && owner.changedNanos() <= retired.changedNanos())
-          || SpareRecord.hasForeignChanges(directory);
+          || SpareRecord.hasForeignFiles(directory);
     }
   }
 
@@ -103,7 +103,7 @@ final class SpareRoot {
               .filter(file -> !file.getPathText().equals(Layout.METADATA))
               .toList();
       // This follows the scan, so it covers every file that the scan has found.
-      if (!plan.discardsLocalData() && SpareRecord.hasForeignChanges(spare)) {
+      if (!plan.discardsLocalData() && SpareRecord.hasForeignFiles(spare)) {
         return false;
       }
       SpareRecord.removeRecord(metadata);

@@ -38,7 +38,8 @@ final class StagingArea implements AutoCloseable {
   private final Directory container;
   private Directory directory;
   private String name;
-  private boolean keepsSpare;
+  private boolean hasNewContainer;
+private boolean keepsSpare;
   private boolean hasAdoptedSpare;
   private @Nullable SpareStamp retiredStamp;
 
@@ -108,6 +109,7 @@ final class StagingArea implements AutoCloseable {
       directory = container.ensureDirectory(name);
       if (container.tryLockChild(name, directory)) {
         area = new StagingArea(parent, containerName, container, name, directory);
+area.hasNewContainer = isNew;
       }
       return area;
     } finally {
@@ -170,7 +172,21 @@ final class StagingArea implements AutoCloseable {
   /** Returns false if {@code targetName} appeared in the meantime. */
   boolean publishAs(String targetName) {
     isPublished = container.renameChild(name, parent, targetName, Directory.RenameMode.NO_REPLACE);
+    if (isPublished && !hasNewContainer) {
+      removeSpare(SpareRoot.getName(targetName));
+    }
     return isPublished;
+  }
+
+  /** The spare of a deleted workspace has nothing to save into the next one at that path. */
+  private void removeSpare(String spareName) {
+    try (Directory spare = container.findDirectory(spareName)) {
+      if (spare != null && container.tryLockChild(spareName, spare)) {
+        container.removeTree(spareName);
+      }
+    } catch (SystemCallException _) {
+      // What another job left behind must not fail this one.
+    }
   }
 
   /**

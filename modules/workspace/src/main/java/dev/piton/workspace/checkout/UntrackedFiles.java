@@ -1,5 +1,7 @@
 package dev.piton.workspace.checkout;
 
+import java.util.HashSet;
+
 import dev.piton.api.RequestContext;
 import dev.piton.model.FileMode;
 import dev.piton.model.PathSelection;
@@ -75,19 +77,25 @@ final class UntrackedFiles {
     this.workspace = workspace;
     this.keptFileRules = keptFileRules;
     try (DirectoryCursor cursor = new DirectoryCursor(workspace.getRoot())) {
-      PathSelection repositories = findRepositories(cursor, listing);
+      Set<RepositoryPath> submoduleOnlyRoots = new HashSet<>();
+      PathSelection repositories = findRepositories(cursor, listing, submoduleOnlyRoots);
       for (TreeListing.Untracked file : listing.getUntrackedFiles()) {
         boolean isReserved =
             file.parent().isRoot() && Layout.isReserved(workspace.getRoot(), file.name());
         if (!isReserved && !divideFiles(cursor, file, repositories.contains(file.parent()))) {
           removedFiles.add(file);
+        } else if (submoduleOnlyRoots.contains(file.parent())) {
+          exposedFiles.add(file);
         }
       }
     }
   }
 
-  /** Returns the tracked directories and the submodules that are nested repositories. */
-  private PathSelection findRepositories(DirectoryCursor cursor, TreeListing listing) {
+  /**
+   * Returns the tracked directories and the submodules that are nested repositories. {@code
+   * submoduleOnlyRoots} receives those that would be none as an ordinary tracked directory.
+   */
+  private PathSelection findRepositories(DirectoryCursor cursor, TreeListing listing, Set<RepositoryPath> submoduleOnlyRoots) {
     List<RepositoryPath> roots = new ArrayList<>();
     for (TreeListing.Untracked file : listing.getUntrackedFiles()) {
       Directory directory =
@@ -96,13 +104,15 @@ final class UntrackedFiles {
                   && Layout.isRepositoryMetadata(file.name())
               ? cursor.findDirectory(file.parent())
               : null;
-      if (directory != null
-          && (listing.isSubmodule(file.parent())
-              || Layout.isCheckoutRoot(directory, List.of(file.name())))) {
+      if (directory != null && Layout.isCheckoutRoot(directory, List.of(file.name()))) {
         roots.add(file.parent());
+      } else if (directory != null && listing.isSubmodule(file.parent())) {
+        roots.add(file.parent());
+        submoduleOnlyRoots.add(file.parent());
       }
     }
-    return PathSelection.of(roots);
+
+return PathSelection.of(roots);
   }
 
   static NavigableSet<RepositoryPath> collectPaths(List<TreeListing.Untracked> files) {
@@ -234,8 +244,8 @@ final class UntrackedFiles {
     return !incoming.isEmpty();
   }
 
-  Set<RepositoryPath> getExposedPaths() {
-    return collectPaths(exposedFiles);
+  List<RepositoryPath> getExposedPaths() {
+return List.copyOf(collectPaths(exposedFiles));
   }
 
   List<TreeListing.Untracked> getRemovedFiles() {

@@ -90,10 +90,10 @@ final class WorkspaceReuse {
       changeInPlace(parent, name, null);
     }
 
-    if (!request.discardsLocalData()) {
-      PathMarks.removeAll(workspace);
+    List<RepositoryPath> exposedPaths = planner.getUntracked().getExposedPaths();
+    if (!request.discardsLocalData() || !exposedPaths.isEmpty()) {
+      PathMarks.replaceAll(workspace, exposedPaths);
     }
-    PathMarks.EXPOSED.addPaths(workspace, planner.getUntracked().getExposedPaths());
     if (hadWrittenMounts) {
       try (LocalFiles files = new LocalFiles(workspace.getRoot())) {
         MaskedPaths.forgetFormerMounts(workspace, files, List.of());

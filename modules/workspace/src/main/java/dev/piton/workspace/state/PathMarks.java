@@ -1,5 +1,7 @@
 package dev.piton.workspace.state;
 
+import dev.piton.workspace.files.Directory;
+
 import dev.piton.model.CorruptDataException;
 import dev.piton.model.Decoder;
 import dev.piton.model.Encoder;
@@ -43,7 +45,7 @@ public enum PathMarks {
   /** Each missing file that may have moved, followed by the path to which it may have. */
   POSSIBLE_MOVES("possible-moves");
 
-  private final String fileName;
+  final String fileName;
 
   PathMarks(String fileName) {
     this.fileName = fileName;
@@ -97,16 +99,29 @@ public enum PathMarks {
   }
 
   public void writePaths(LockedWorkspace workspace, List<RepositoryPath> paths) {
+    writePaths(workspace.getMetadata(), paths);
+  }
+
+  /** {@code metadata} may be that of a transaction, which installs {@link #EXPOSED} with its state. */
+  public void writePaths(Directory metadata, List<RepositoryPath> paths) {
     Directories.replaceFile(
-        workspace.getMetadata(),
+        metadata,
         fileName,
         new Encoder().writeList(paths, (path, output) -> output.writePath(path)).toByteArray());
   }
 
   /** Empties every list but {@link #WRITTEN_MOUNTS}, whose files no checkout can reach. */
   public static void removeAll(LockedWorkspace workspace) {
+    replaceAll(workspace, List.of());
+  }
+
+  /** As {@link #removeAll}, but {@code exposedPaths} have their mark throughout. */
+  public static void replaceAll(LockedWorkspace workspace, List<RepositoryPath> exposedPaths) {
+    if (!exposedPaths.isEmpty()) {
+      EXPOSED.writePaths(workspace, exposedPaths);
+    }
     for (PathMarks marks : values()) {
-      if (marks != WRITTEN_MOUNTS) {
+      if (marks != WRITTEN_MOUNTS && (marks != EXPOSED || exposedPaths.isEmpty())) {
         workspace.getMetadata().removeFile(marks.fileName);
       }
     }
