@@ -423,7 +423,8 @@ class LargeReuseTest extends WorkspaceFixture {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void landedEditIsNotSavedFromASpareWhoseDirectoriesChanged(boolean hasForeignFile) throws Exception {
+  void landedEditIsNotSavedFromASpareWhoseDirectoriesChanged(boolean hasForeignFile)
+      throws Exception {
     landScatteredEdits("first");
     checkOutWithoutClean(SystemCalls.getNative());
     writeFile(getPath(104), "edited");
@@ -434,8 +435,10 @@ class LargeReuseTest extends WorkspaceFixture {
 
     if (hasForeignFile) {
       TestFiles.writeFile(findSpare(), "notes", "");
-      assertThatThrownBy(() -> checkOutWithoutClean(SystemCalls.getNative())).hasMessageContaining(".piton/saved");
-      assertThat(TestFiles.readFiles(getRoot().resolve(".piton/saved"))).containsOnlyKeys("1/notes");
+      assertThatThrownBy(() -> checkOutWithoutClean(SystemCalls.getNative()))
+          .hasMessageContaining(".piton/saved");
+      assertThat(TestFiles.readFiles(getRoot().resolve(".piton/saved")))
+          .containsOnlyKeys("1/notes");
     } else {
       checkOutWithoutClean(SystemCalls.getNative());
       assertThat(getRoot().resolve(".piton/saved")).doesNotExist();

@@ -381,9 +381,13 @@ class LocalDataTest extends WorkspaceFixture {
       writeFile("vendor/private.key", "the only copy");
       repository.replaceFiles(Map.of("vendor/library.c", "file:", "README", "file:"));
       Failpoint failpoint = new Failpoint(Failpoint.Fault.CRASH, callIndex);
-      CheckoutRequest request = new CheckoutRequest(getRoot(), List.of(), Revision.main(), callIndex % 2 == 0, true, parent);
+      CheckoutRequest request =
+          new CheckoutRequest(
+              getRoot(), List.of(), Revision.main(), callIndex % 2 == 0, true, parent);
 
-      wasReached = failpoint.runCommand(() -> Checkout.checkOut(repository, request, (_, _, _) -> {}, failpoint));
+      wasReached =
+          failpoint.runCommand(
+              () -> Checkout.checkOut(repository, request, (_, _, _) -> {}, failpoint));
 
       assertThat(listChanges()).as("call=%d", callIndex).isEmpty();
       assertThat(getRoot().resolve("vendor/private.key")).hasContent("the only copy");

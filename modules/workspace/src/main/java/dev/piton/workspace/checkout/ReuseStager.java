@@ -1,8 +1,5 @@
 package dev.piton.workspace.checkout;
 
-import dev.piton.workspace.state.Layout;
-import dev.piton.workspace.state.PathMarks;
-
 import dev.piton.api.Repository;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeDiff;
@@ -13,7 +10,9 @@ import dev.piton.workspace.state.DiscardedFiles;
 import dev.piton.workspace.state.EntrySpool;
 import dev.piton.workspace.state.IndexEntry;
 import dev.piton.workspace.state.IndexReader;
+import dev.piton.workspace.state.Layout;
 import dev.piton.workspace.state.LockedWorkspace;
+import dev.piton.workspace.state.PathMarks;
 import dev.piton.workspace.state.Transaction;
 import dev.piton.workspace.state.TreeListing;
 import dev.piton.workspace.state.WorkspaceException;

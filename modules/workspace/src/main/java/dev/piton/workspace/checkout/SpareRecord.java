@@ -1,21 +1,20 @@
 package dev.piton.workspace.checkout;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import dev.piton.workspace.files.FileStatus;
-import dev.piton.workspace.state.IndexEntry;
-import dev.piton.workspace.state.Inode;
-import dev.piton.workspace.files.MemoryCharge;
-import dev.piton.workspace.state.TreeListing;
-
 import dev.piton.model.CorruptDataException;
 import dev.piton.model.Decoder;
 import dev.piton.model.Encoder;
 import dev.piton.workspace.files.Directories;
 import dev.piton.workspace.files.Directory;
+import dev.piton.workspace.files.FileStatus;
+import dev.piton.workspace.files.MemoryCharge;
 import dev.piton.workspace.files.OpenFile;
 import dev.piton.workspace.state.DisplacedTree;
+import dev.piton.workspace.state.IndexEntry;
 import dev.piton.workspace.state.IndexReader;
+import dev.piton.workspace.state.Inode;
 import dev.piton.workspace.state.Layout;
+import dev.piton.workspace.state.TreeListing;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiPredicate;
 
 /**
@@ -55,8 +54,8 @@ final class SpareRecord {
   }
 
   /**
-   * Returns whether {@code spare} has a file that its record, if it has one, lacks. An edit in place
-   * does not count, since the workspace had that inode too.
+   * Returns whether {@code spare} has a file that its record, if it has one, lacks. An edit in
+   * place does not count, since the workspace had that inode too.
    */
   static boolean hasForeignFiles(Directory spare) {
     return testRecord(spare, (stamp, index) -> !stamp.matchesTree(spare, index))
@@ -73,12 +72,15 @@ final class SpareRecord {
               _ -> true,
               file -> {
                 FileStatus status = file.getStatus();
-                if (status != null && !status.isDirectory() && !hasRecordedInode(file.getEntry(), status)) {
+                if (status != null
+                    && !status.isDirectory()
+                    && !hasRecordedInode(file.getEntry(), status)) {
                   hasReplacedFile.set(true);
                 }
               });
       return hasReplacedFile.get()
-          || listing.getUntrackedFiles().stream().anyMatch(file -> !file.getPathText().equals(Layout.METADATA));
+          || listing.getUntrackedFiles().stream()
+              .anyMatch(file -> !file.getPathText().equals(Layout.METADATA));
     }
   }
 
@@ -99,7 +101,12 @@ final class SpareRecord {
                   Directory metadata = spare.openDirectory(Layout.METADATA)) {
                 DisplacedTree.recordEntries(
                     metadata,
-                    writer -> TreeListing.scanStatuses(spare, index.iterateEntries(), _ -> true, file -> writer.appendEntry(identifyFile(file))));
+                    writer ->
+                        TreeListing.scanStatuses(
+                            spare,
+                            index.iterateEntries(),
+                            _ -> true,
+                            file -> writer.appendEntry(identifyFile(file))));
               }
               return true;
             });
@@ -107,10 +114,12 @@ final class SpareRecord {
 
   private static IndexEntry identifyFile(TreeListing.Tracked file) {
     FileStatus status = file.getStatus();
-    return status != null && hasRecordedInode(file.getEntry(), status) ? file.getEntry().withContentStatus(status) : file.getEntry();
+    return status != null && hasRecordedInode(file.getEntry(), status)
+        ? file.getEntry().withContentStatus(status)
+        : file.getEntry();
   }
 
-private static boolean testRecord(
+  private static boolean testRecord(
       Directory spare, BiPredicate<SpareStamp, IndexReader> predicate) {
     try (Directory metadata = spare.findDirectory(Layout.METADATA)) {
       byte[] bytes = metadata == null ? null : Directories.findContent(metadata, STAMP);

@@ -39,7 +39,7 @@ final class StagingArea implements AutoCloseable {
   private Directory directory;
   private String name;
   private boolean hasNewContainer;
-private boolean keepsSpare;
+  private boolean keepsSpare;
   private boolean hasAdoptedSpare;
   private @Nullable SpareStamp retiredStamp;
 
@@ -109,7 +109,7 @@ private boolean keepsSpare;
       directory = container.ensureDirectory(name);
       if (container.tryLockChild(name, directory)) {
         area = new StagingArea(parent, containerName, container, name, directory);
-area.hasNewContainer = isNew;
+        area.hasNewContainer = isNew;
       }
       return area;
     } finally {

@@ -1,7 +1,5 @@
 package dev.piton.workspace.checkout;
 
-import java.util.HashSet;
-
 import dev.piton.api.RequestContext;
 import dev.piton.model.FileMode;
 import dev.piton.model.PathSelection;
@@ -21,6 +19,7 @@ import dev.piton.workspace.state.WorkspaceState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -95,7 +94,8 @@ final class UntrackedFiles {
    * Returns the tracked directories and the submodules that are nested repositories. {@code
    * submoduleOnlyRoots} receives those that would be none as an ordinary tracked directory.
    */
-  private PathSelection findRepositories(DirectoryCursor cursor, TreeListing listing, Set<RepositoryPath> submoduleOnlyRoots) {
+  private PathSelection findRepositories(
+      DirectoryCursor cursor, TreeListing listing, Set<RepositoryPath> submoduleOnlyRoots) {
     List<RepositoryPath> roots = new ArrayList<>();
     for (TreeListing.Untracked file : listing.getUntrackedFiles()) {
       Directory directory =
@@ -112,7 +112,7 @@ final class UntrackedFiles {
       }
     }
 
-return PathSelection.of(roots);
+    return PathSelection.of(roots);
   }
 
   static NavigableSet<RepositoryPath> collectPaths(List<TreeListing.Untracked> files) {
@@ -245,7 +245,7 @@ return PathSelection.of(roots);
   }
 
   List<RepositoryPath> getExposedPaths() {
-return List.copyOf(collectPaths(exposedFiles));
+    return List.copyOf(collectPaths(exposedFiles));
   }
 
   List<TreeListing.Untracked> getRemovedFiles() {

@@ -1,12 +1,11 @@
 package dev.piton.workspace.state;
 
-import dev.piton.workspace.files.Directory;
-
 import dev.piton.model.CorruptDataException;
 import dev.piton.model.Decoder;
 import dev.piton.model.Encoder;
 import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.files.Directories;
+import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.MemoryCharge;
 import java.util.Collection;
 import java.util.HashSet;
@@ -102,7 +101,9 @@ public enum PathMarks {
     writePaths(workspace.getMetadata(), paths);
   }
 
-  /** {@code metadata} may be that of a transaction, which installs {@link #EXPOSED} with its state. */
+  /**
+   * {@code metadata} may be that of a transaction, which installs {@link #EXPOSED} with its state.
+   */
   public void writePaths(Directory metadata, List<RepositoryPath> paths) {
     Directories.replaceFile(
         metadata,

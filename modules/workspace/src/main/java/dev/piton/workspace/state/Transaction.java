@@ -255,7 +255,12 @@ public final class Transaction implements AutoCloseable {
     try (Directory intent = staged.findDirectory(Layout.METADATA)) {
       if (intent != null) {
         List<String> names = intent.listNames();
-        Stream.of(DiscardedFiles.FILE_NAME, PathMarks.EXPOSED.fileName, Layout.CHECKED_OUT_DRAFT, Layout.INDEX, Layout.STATE)
+        Stream.of(
+                DiscardedFiles.FILE_NAME,
+                PathMarks.EXPOSED.fileName,
+                Layout.CHECKED_OUT_DRAFT,
+                Layout.INDEX,
+                Layout.STATE)
             .filter(names::contains)
             .forEach(name -> intent.renameChild(name, metadata, name, RenameMode.REPLACE));
       }
