@@ -9,8 +9,10 @@
 **Fix.** The leader refuses `main`, `origin`, the names under `refs/`, `heads/`, `tags/`, `remotes/`, `origin/` and `HEAD/`, and a name that the other kind has. Every interface creates refs there, and an import counts such a tag.
 The remote hides the existing ones, and of a pair the tag. `tag:NAME` and `branch:NAME` still resolve them.
 
+The first version left the race of a tag and a branch to that hiding, as rare. An independent tester of the fix (a model) won it 16 times in 20 (fdrafts-4). The leader now locks the name until its entry has an outcome.
+
 **Rejected.** Refusing them in the constructor of `RefName`: stored refs and log entries must still decode. Refusing them when the entry is applied: that would change a released entry's effect.
 
-**Cost.** A repository with a tag and a branch of one name imports only the one that comes first. Two concurrent creations of such a pair can both succeed, and Git then sees the branch. A remote that a clone does not call `origin` is not protected.
+**Cost.** A repository with a tag and a branch of one name imports only the one that comes first. A remote that a clone does not call `origin` is not protected.
 
-**Test.** `BranchTest.refusesNamesThatWouldShadowAnotherRef` and `ShadowingRefsTest`. `refusesNamesThatGitCouldNotHoldTogether` created a tag with the name of a branch, and now expects its refusal.
+**Test.** `BranchTest.refusesNamesThatWouldShadowAnotherRef`, `ShadowingRefsTest` and `RacingRefsTest`. `refusesNamesThatGitCouldNotHoldTogether` created a tag with the name of a branch, and now expects its refusal.

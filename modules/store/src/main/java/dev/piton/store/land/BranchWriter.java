@@ -23,6 +23,7 @@ import dev.piton.model.TreeId;
 import dev.piton.model.git.GitTag;
 import dev.piton.store.entry.AdvanceBranchCommand;
 import dev.piton.store.entry.CreateRefCommand;
+import dev.piton.store.entry.Outcome;
 import dev.piton.store.replication.LogClient;
 import dev.piton.store.storage.ObjectTable;
 import dev.piton.store.storage.Storage;
@@ -31,6 +32,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -50,6 +53,8 @@ final class BranchWriter {
   private final Admission admission;
   private final LandPreparer preparer;
   private final List<Semaphore> locks =
+      Stream.generate(() -> new Semaphore(1, true)).limit(LOCK_COUNT).toList();
+  private final List<Semaphore> creationLocks =
       Stream.generate(() -> new Semaphore(1, true)).limit(LOCK_COUNT).toList();
 
   BranchWriter(
@@ -132,15 +137,35 @@ final class BranchWriter {
       // An existing ref and an obstacle are permanent, so stale state may report them.
       Ref ref = findCreated(creation);
       if (ref == null) {
-        // The leader checks this, since the effect of the entry is that of release 0.7.0.
-        creation.name().checkUnambiguous(name -> storage.getRefs().findRef(name) != null);
-        LogClient.awaitApplied(
-            logClient.proposeEntry(new CreateRefCommand(creation), null), LogClient.COMMIT_TIMEOUT);
+        LogClient.awaitApplied(proposeCreation(creation), LogClient.COMMIT_TIMEOUT);
         ref = requireNonNull(findCreated(creation));
       }
       return ref;
     } finally {
       release.run();
+    }
+  }
+
+  /**
+   * The leader checks for ambiguity, since the effect of the entry is that of release 0.7.0. So the
+   * name stays locked until the entry has an outcome, and the entry is tied to the term of the
+   * check.
+   */
+  private CompletableFuture<Outcome> proposeCreation(RefService.Creation creation) {
+    RefName name = creation.name();
+    Semaphore lock = creationLocks.get(Math.floorMod(name.name().hashCode(), LOCK_COUNT));
+    if (!Deadline.after(LogClient.COMMIT_TIMEOUT).acquirePermits(lock, 1)) {
+      throw PitonException.unavailable("an earlier creation of a ref has not been committed");
+    }
+    try {
+      OptionalLong term = logClient.getLeaderTerm();
+      name.checkUnambiguous(other -> storage.getRefs().findRef(other) != null);
+      return logClient
+          .proposeEntry(term, new CreateRefCommand(creation), null)
+          .whenComplete((_, _) -> lock.release());
+    } catch (RuntimeException e) {
+      lock.release();
+      throw e;
     }
   }
 
