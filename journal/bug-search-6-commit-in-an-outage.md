@@ -12,4 +12,4 @@
 
 **Cost.** In an outage, `git:COMMIT` no longer resolves for a commit that a cache knows only off main. Its changeset id and its tag still do, and so does a Git fetch by id.
 
-**Test.** `ChangedRefsTest.outageDoesNotChangeTheChangesetOfACommit`.
+**Test.** `ChangedRefsTest.outageDoesNotChangeTheChangesetOfACommit`. `CachedGitIndexTest` asserted the fallback; it now asserts the 503, and that the cache still holds the commit.

@@ -1,6 +1,7 @@
 package dev.piton.cache.upstream;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piton.api.GitIndex;
 import dev.piton.api.GitObject;
@@ -12,6 +13,7 @@ import dev.piton.cache.HostCache;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Description;
+import dev.piton.model.ErrorCode;
 import dev.piton.model.FileList;
 import dev.piton.model.GitCommitId;
 import dev.piton.model.PitonException;
@@ -57,7 +59,7 @@ class CachedGitIndexTest {
   }
 
   @Test
-  void servedCommitOfAnImportedTagResolvesInAnOutage() {
+  void commitOfAnImportedTagIsServedButNotResolvedInAnOutage() {
     InMemoryRepository store = new UnavailableStore();
     Description description =
         new Description(
@@ -77,7 +79,14 @@ class CachedGitIndexTest {
     try (HostCache host = CacheFixtures.openHost(store)) {
       host.getGitIndex().readCommit(changeset);
 
-      assertThat(new Revision.GitCommit(COMMIT).resolveId(host)).isEqualTo(changeset);
+      // Main may have imported the commit since, and then the revision names main's changeset.
+      assertThatThrownBy(() -> new Revision.GitCommit(COMMIT).resolveId(host))
+          .isInstanceOfSatisfying(
+              PitonException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.UNAVAILABLE));
+      assertThat(host.getGitIndex().peekObject(COMMIT_ID))
+          .isInstanceOfSatisfying(
+              GitObject.Commit.class,
+              commit -> assertThat(commit.changeset()).isEqualTo(changeset));
     }
   }
 }
