@@ -1,6 +1,7 @@
 package dev.piton.remote;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.piton.api.Deadline;
 import dev.piton.api.GitObject;
@@ -288,13 +289,21 @@ final class Fetch implements Closeable {
             .filter(ref -> names.contains(ref.name()))
             .<GitId>mapMulti((ref, sink) -> {
               if (ref.id() != null) {
-                sink.accept(ref.id());
+                sink.accept(requireNonNullElse(ref.peeledId(), ref.id()));
               }
             })
             .toList();
     return namespace.findCommits(ids).stream()
-        .filter(commit -> commit.commit().isOnMain())
-        .mapToLong(CommitNode::getMainSequence)
+        .<Long>mapMulti((commit, sink) -> {
+          // Of main, a release branch excludes the commits through its fork.
+          BranchLink link = findBranchLink(commit);
+          if (commit.commit().isOnMain()) {
+            sink.accept(commit.getMainSequence());
+          } else if (link != null
+              && wants.commits().stream().allMatch(want -> want.commit().isOnMain())) {
+            sink.accept(link.getForkSequence());
+          }
+        })
         .findFirst()
         .orElseThrow(() ->
             PitonException.invalidRequest(

@@ -13,6 +13,7 @@ import dev.piton.remote.push.Push;
 import dev.piton.remote.push.PushedRefs;
 import dev.piton.remote.push.PushedStack;
 import dev.piton.remote.push.ReceivedPack;
+import dev.piton.remote.push.ReplayedSnapshots;
 import dev.piton.remote.wire.PacketReader;
 import dev.piton.remote.wire.PacketWriter;
 import dev.piton.remote.wire.PushRequest;
@@ -130,14 +131,14 @@ record ReceivePack(GitObjects objects, RemoteUrl url, PushedStack.BaseFinder bas
     PushedStack stack =
         PushedStack.findStack(
             id, pack, bases instanceof RepositoryBases real ? real.withBranch(branch) : bases);
-    if (url instanceof RemoteUrl.View view) {
-      ReplayedSnapshots.checkView(stack);
+    if (branch == null && url instanceof RemoteUrl.View view) {
       // Every view is listed as main.
-      branch = branch == null ? view.revision().findBranch() : branch;
-    } else {
-      ReplayedSnapshots.checkShallow(stack, shallowCommits, repository.getGitIndex());
+      branch = view.revision().findBranch();
     }
-    Push push = new Push(objects, caller, pack, stack, branch);
+    ReplayedSnapshots snapshots =
+        new ReplayedSnapshots(
+            repository, stack.base(), url instanceof RemoteUrl.View, shallowCommits);
+    Push push = new Push(objects, caller, pack, stack, snapshots, branch);
     return isReview ? push.createDrafts() : push.landCommits();
   }
 

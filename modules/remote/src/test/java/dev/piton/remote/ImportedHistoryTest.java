@@ -266,6 +266,20 @@ class ImportedHistoryTest extends RemoteFixture {
   }
 
   @Test
+  void excludesTheHistoryOfAnAnnotatedTag() throws Exception {
+    runGit("init -q -b main work");
+    for (String name : List.of("first", "second", "third")) {
+      commitFile(name);
+    }
+    runGit("-C work tag -a -m Release v1 HEAD~2");
+    importBranch("work");
+
+    runGit("clone -q --shallow-exclude v1 " + getUrl() + " a");
+
+    assertThat(runGit("-C a rev-list --count HEAD")).isEqualTo("2");
+  }
+
+  @Test
   void hintWithItsSuffixRejectsALongerName() throws Exception {
     repository.landFiles(writeText("libs/core/a", "1"));
     runGit("ls-remote " + getUrl("paths/libs/core@main.git"));

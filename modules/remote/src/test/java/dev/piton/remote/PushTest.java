@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piton.api.Blobs;
 import dev.piton.api.Caller;
+import dev.piton.api.Change;
 import dev.piton.api.Deadline;
 import dev.piton.api.DraftEntry;
 import dev.piton.api.DraftQuery;
@@ -17,6 +18,7 @@ import dev.piton.api.DraftUpdate;
 import dev.piton.api.FileEdit;
 import dev.piton.api.GitIndex;
 import dev.piton.api.GitObject;
+import dev.piton.api.LandRequest;
 import dev.piton.api.RefName;
 import dev.piton.api.RefService;
 import dev.piton.api.RequestContext;
@@ -428,19 +430,34 @@ class PushTest extends RemoteFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"view/d.git", "repo.git"})
-  void replayOfAParentlessCommitIsRefused(String name) throws Exception {
+  @CsvSource({"view/d.git,-q", "view/d.git,--signoff", "repo.git,-q", "repo.git,--signoff"})
+  void replayOfAParentlessCommitIsRefused(String name, String option) throws Exception {
+    Change change =
+        Change.of(
+            repository.readMain().changeset(),
+            "Example Inc. <e@example.com>",
+            "Title",
+            List.of(writeText("d/a", "3")));
+    repository.land(InMemoryRepository.ADMIN, new LandRequest.OfChange("key", change));
     cloneRepository("--depth 1 ", name);
     commitFile("d/new", "1", "Mine\n");
     repository.landFiles(FileEdit.deleteFile("d/e/b"));
     runGit("-C a fetch -q --depth 1");
-    runGit("-C a rebase -q origin/main");
+    runGit("-C a rebase " + option + " origin/main");
     assertRefused(LAND, "may restore deleted files");
     assertRefused(REVIEW, "may restore deleted files");
     runGit("-C a rebase -q --onto HEAD~2 HEAD~1");
     push(LAND);
     assertThat(repository.findValue(repository.readMain().root(), RepositoryPath.of("d/e/b")))
         .isNull();
+  }
+
+  @Test
+  void viewTakesThePatchOfAChangesetThatItLacks() throws Exception {
+    cloneRepository("", "view/d.git");
+    ChangesetId draft = createDraft(repository.readMain().changeset(), writeText("d/fix", "1"));
+    commitFile("d/fix", "1", "Fix\n\nPiton-Changeset: " + draft + "\n");
+    assertThat(push(LAND)).contains("Landed");
   }
 
   @Test

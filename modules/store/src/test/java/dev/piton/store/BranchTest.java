@@ -10,7 +10,6 @@ import static dev.piton.store.Lands.createRequest;
 import static dev.piton.store.Lands.landDraft;
 import static dev.piton.store.Lands.landOnTip;
 import static dev.piton.store.Lands.uploadBlob;
-import static dev.piton.testing.Conditions.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -51,7 +50,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -166,23 +164,21 @@ class BranchTest extends ClusterTestBase {
 
   @Test
   void keyLandsOnceIfLeadershipLeavesAndReturns() {
-    // Three batches fill the pipeline, so the next land waits after its check of the key.
-    IntStream.range(0, 3)
-        .forEach(index -> {
-          var _ = startHeldLand(createRequest(fork, writeText("f" + index, "1")));
-        });
     LandRequest request = createRequest(fork, writeText("b", "1"));
-    FutureTask<LandResult> onMain = new FutureTask<>(() -> store.land(ADMIN, request));
-    Thread thread = Thread.ofPlatform().start(onMain);
-    waitUntil(() ->
-        Stream.of(thread.getStackTrace())
-            .anyMatch(frame -> frame.getMethodName().equals("awaitOutcome")));
-    cluster.startTerm(1);
-    assertThat(cluster.getStore(1).land(ADMIN, request.withBranch(BRANCH)))
-        .isInstanceOf(LandResult.Landed.class);
-    cluster.startTerm(0);
-    cluster.releaseProposals();
-    assertThatThrownBy(onMain::get).hasMessageContaining("was used for another change");
+    cluster.clockListener =
+        () -> {
+          // The land on main takes its time after its check of the key.
+          if (Stream.of(Thread.currentThread().getStackTrace())
+              .anyMatch(frame -> frame.getMethodName().equals("prepareChange"))) {
+            cluster.clockListener = () -> {};
+            cluster.changeLeader(1, 0);
+            cluster.getStore(1).land(ADMIN, request.withBranch(BRANCH));
+            cluster.changeLeader(0, 0);
+          }
+        };
+    assertThatThrownBy(() -> store.land(ADMIN, request))
+        .hasMessageContaining("was used for another change");
+    assertThat(store.readMain().changeset()).isEqualTo(fork);
   }
 
   @Test

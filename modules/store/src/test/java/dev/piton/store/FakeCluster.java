@@ -47,6 +47,9 @@ final class FakeCluster implements AutoCloseable {
   /** How far every store finds its clock ahead of the majority's. */
   volatile Duration clockSkew = Duration.ZERO;
 
+  /** Runs on the thread that reads the stores' time. */
+  volatile Runnable clockListener = () -> {};
+
   /** Unless null, no majority of the clocks agrees, and this is the latest of them. */
   volatile @Nullable Instant latestTimeWithoutMajority;
 
@@ -360,6 +363,7 @@ final class FakeCluster implements AutoCloseable {
 
     @Override
     public Optional<Duration> findClockSkew() {
+      clockListener.run();
       return latestTimeWithoutMajority == null ? Optional.of(clockSkew) : Optional.empty();
     }
 

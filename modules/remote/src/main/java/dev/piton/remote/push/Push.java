@@ -35,6 +35,7 @@ public final class Push {
   private final Caller caller;
   private final ReceivedPack pack;
   private final PushedStack stack;
+  private final ReplayedSnapshots snapshots;
   private final @Nullable String branch;
 
   /** {@code branch} is null for main. */
@@ -43,7 +44,9 @@ public final class Push {
       Caller caller,
       ReceivedPack pack,
       PushedStack stack,
+      ReplayedSnapshots snapshots,
       @Nullable String branch) {
+    this.snapshots = snapshots;
     this.branch = branch;
     this.objects = objects;
     this.repository = objects.getRepository();
@@ -69,7 +72,7 @@ public final class Push {
     }
     checkRelated();
     checkNotAbandoned(base);
-    StackConverter converter = new StackConverter(objects, pack, stack);
+    StackConverter converter = new StackConverter(objects, pack, stack, snapshots);
     List<ConvertedCommit> commits = converter.convertCommits(caller::checkCanDraft);
     converter.uploadBlobs(caller);
     List<ChangesetId> drafts =
@@ -122,7 +125,7 @@ public final class Push {
       return land(new LandRequest.OfDraft(getLandKey(), baseId));
     }
     checkRelated();
-    StackConverter converter = new StackConverter(objects, pack, stack);
+    StackConverter converter = new StackConverter(objects, pack, stack, snapshots);
     List<ConvertedCommit> commits = converter.convertCommits(caller::checkCanLand);
     converter.uploadBlobs(caller);
     PushedDrafts drafts = new PushedDrafts(repository, caller, baseId, commits, branch);

@@ -49,10 +49,13 @@ final class StackConverter {
   private final PushedObjects objects;
   private final PushedTreeDiff diff;
   private final PushedRenames renames;
+  private final ReplayedSnapshots snapshots;
   private final Map<GitId, BlobId> uploadIds = new HashMap<>();
   private long inlineBytes;
 
-  StackConverter(GitObjects gitObjects, ReceivedPack pack, PushedStack stack) {
+  StackConverter(
+      GitObjects gitObjects, ReceivedPack pack, PushedStack stack, ReplayedSnapshots snapshots) {
+    this.snapshots = snapshots;
     this.repository = gitObjects.getRepository();
     this.stack = stack;
     this.objects = new PushedObjects(pack, gitObjects, stack.base());
@@ -124,6 +127,9 @@ final class StackConverter {
         throw PushedTreeDiff.createError(difference.path(), "is outside the view");
       }
     }
+    snapshots.checkCommit(
+        commit,
+        differences.stream().filter(each -> each.oldFile() == null).map(Difference::path).toList());
     objects.loadBlobs(
         differences.stream()
             .<GitId>mapMulti((difference, sink) -> {
