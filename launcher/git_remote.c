@@ -6,14 +6,19 @@
 #include "protocol.h"
 
 #include <errno.h>
+#include <fcntl.h>
+#include <signal.h>
 #include <stdarg.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 /* A node walks the history of a full clone before it can send a keep-alive. */
 enum { RESPONSE_TIMEOUT_SECONDS = 300, MAX_ATTEMPT_COUNT = 4, MAX_REQUEST_BYTES = 64 << 20 };
+
+enum { PROBE_TIMEOUT_MS = 5000, PROBE_POLL_MS = 2 };
 
 /* Above a node's limit for a pack, so that the node usually words the refusal. */
 enum { MAX_PUSH_BYTES = 300 << 20 };
@@ -178,7 +183,7 @@ static int serve_commands(void) {
 }
 
 /* The token goes in the environment, where other users cannot read it. */
-static _Noreturn void exec_http_helper(const char *remote, char *url) {
+static void configure_http(char *url) {
   for (size_t length = strlen(url); length > 0 && url[length - 1] == '/';) url[--length] = '\0';
   const char *count = getenv("GIT_CONFIG_COUNT"), *ca_file = getenv("PITON_CA_FILE");
   int index = count == NULL ? 0 : atoi(count);
@@ -186,6 +191,59 @@ static _Noreturn void exec_http_helper(const char *remote, char *url) {
   setenv(format_text("GIT_CONFIG_VALUE_%d", index), format_text("Authorization: Bearer %s", token), true);
   setenv("GIT_CONFIG_COUNT", format_text("%d", index + 1), true);
   if (ca_file != NULL && ca_file[0] != '\0') setenv("GIT_SSL_CAINFO", ca_file, true);
+}
+
+/* Git does the request, since this program has neither a resolver nor TLS. */
+static bool probe_http_url(char *url) {
+  pid_t child = fork();
+  if (child == 0) {
+    setpgid(0, 0);
+    int null = open("/dev/null", O_RDWR);
+    for (int descriptor = STDIN_FILENO; descriptor <= STDERR_FILENO; descriptor++) dup2(null, descriptor);
+    configure_http(url);
+    setenv("GIT_TERMINAL_PROMPT", "0", true);
+    execlp("git", "git", "-c", "protocol.version=2", "ls-remote", "--heads", format_text("%s/git/repo.git", url), "main",
+           (char *)NULL);
+    _exit(EXIT_ERROR);
+  }
+  if (child < 0) return false;
+  setpgid(child, child);
+  int status = -1;
+  for (int elapsed_ms = 0; waitpid(child, &status, WNOHANG) == 0; elapsed_ms += PROBE_POLL_MS) {
+    if (elapsed_ms >= PROBE_TIMEOUT_MS) kill(-child, SIGKILL);
+    usleep(PROBE_POLL_MS * 1000);
+  }
+  return WIFEXITED(status) && WEXITSTATUS(status) == 0;
+}
+
+static bool probe_socket(const char *url) {
+  exchange_timeout_seconds = PROBE_TIMEOUT_MS / 1000;
+  int status = open_request(url + strlen(SOCKET_SCHEME), token, "GET /healthz HTTP/1.1", false);
+  close_exchange();
+  return status > 0;
+}
+
+static bool is_http_url(const char *url) {
+  return strncmp(url, "http://", strlen("http://")) == 0 || strncmp(url, "https://", strlen("https://")) == 0;
+}
+
+/*
+ * Returns the suffix of urls at the first that responds, or else urls. A relay tries every socket
+ * itself, so a list without an HTTP URL needs no probe, nor does a single URL.
+ */
+static const char *select_url(const char *urls) {
+  if (urls == NULL || strchr(urls, ',') == NULL || (!strstr(urls, "http://") && !strstr(urls, "https://"))) return urls;
+  for (const char *rest = urls; rest != NULL; rest = strchr(rest, ',') ? strchr(rest, ',') + 1 : NULL) {
+    const char *socket_url = parse_socket_url(rest);
+    char *url = copy_field(rest, ",");
+    if (socket_url != NULL ? probe_socket(socket_url) : is_http_url(url) && probe_http_url(url)) return rest;
+    free(url);
+  }
+  return urls;
+}
+
+static _Noreturn void exec_http_helper(const char *remote, char *url) {
+  configure_http(url);
   execlp("git", "git", "remote-http", remote, format_text("%s%s", url, url_path), (char *)NULL);
   fail("cannot run git remote-http: %s", strerror(errno));
 }
@@ -197,13 +255,12 @@ int run_git_remote(char **arguments) {
   url_path = escape_path(arguments[1]);
   token = copy_field(getenv("PITON_TOKEN"), "");
   if (!is_token_valid(token)) fail("PITON_TOKEN is not set to a token");
-  if (parse_socket_url(getenv("PITON_URL")) != NULL) {
+  const char *urls = select_url(getenv("PITON_URL"));
+  if (parse_socket_url(urls) != NULL) {
     exchange_timeout_seconds = RESPONSE_TIMEOUT_SECONDS;
     return serve_commands();
   }
-  char *url = copy_field(getenv("PITON_URL"), ",");
-  if (strncmp(url, "http://", strlen("http://")) != 0 && strncmp(url, "https://", strlen("https://")) != 0) {
-    fail("PITON_URL does not start with unix:///, http:// or https://");
-  }
+  char *url = copy_field(urls, ",");
+  if (!is_http_url(url)) fail("PITON_URL does not start with unix:///, http:// or https://");
   exec_http_helper(arguments[0], url);
 }

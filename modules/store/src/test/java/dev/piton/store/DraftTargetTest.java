@@ -77,6 +77,9 @@ class DraftTargetTest extends ClusterTestBase {
   @Test
   void onlyTheProposerMovesAChange() {
     assertFailsWith(ErrorCode.FORBIDDEN, () -> rebaseOnto(QUEUE, draft, BRANCH));
+    for (ChangesetId top : List.of(draft, upper)) {
+      assertFailsWith(ErrorCode.FORBIDDEN, () -> store.land(QUEUE, new LandRequest.OfDraft("key", top).withBranch(BRANCH)));
+    }
     assertThat(readState(draft)).isEqualTo(DraftState.OPEN);
   }
 

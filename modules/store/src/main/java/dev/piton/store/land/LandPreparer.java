@@ -155,7 +155,7 @@ final class LandPreparer {
             .anyMatch(id -> drafts.readRow(id).state() != DraftState.OPEN)) {
       return new Settled(new LandResult.Conflict(conflicts));
     }
-    new StackRules(target, stack).checkLandable(request.squashMessage() != null);
+    new StackRules(target, stack).checkLandable(caller, request.squashMessage() != null);
     Uploader.Staging staging = uploader.startStaging();
     if (request.squashMessage() != null) {
       ImportedCommit commit = squashStack(caller, stack, request.squashMessage(), staging);

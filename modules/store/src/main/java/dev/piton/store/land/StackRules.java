@@ -50,8 +50,8 @@ final class StackRules {
     changes = new ChangeTable(target.storage());
   }
 
-  /** Throws INVALID_REQUEST unless every draft can land. */
-  void checkLandable(boolean isSquash) {
+  /** Throws INVALID_REQUEST or FORBIDDEN unless {@code caller} can land every draft. */
+  void checkLandable(Caller caller, boolean isSquash) {
     List<DraftIndex.Row> rows =
         stack.drafts().stream()
             .filter(header -> !StoredDraftKeys.isLandOnly(header.changeset()))
@@ -59,7 +59,8 @@ final class StackRules {
             .toList();
     rows.forEach(row -> drafts.put(row.change(), row.id()));
     for (DraftIndex.Row row : rows) {
-      // A first draft that is open is the only one of its change.
+      checkMayMove(caller, row.id());
+// A first draft that is open is the only one of its change.
       if (row.state() != DraftState.OPEN || !row.id().equals(row.change())) {
         ChangeRecord record = changes.readRecord(row.id());
         if (row.state() != DraftState.OPEN) {
@@ -67,6 +68,23 @@ final class StackRules {
         }
         record.listLandings().forEach(landing -> checkEarlierLand(row.id(), landing, isSquash));
       }
+    }
+  }
+
+  /** The land of a draft for main on a branch closes it for main, as a move does. */
+  private void checkMayMove(Caller caller, ChangesetId draft) {
+    if (target.branch() == null
+        || caller.scope().isAdmin()
+        || !stack.base().changeset().isOnMain()
+        || objects.readChangeset(draft).findBranch() != null) {
+      return;
+    }
+    String proposer = index.readProposer(draft, objects);
+    if (!caller.subject().equals(proposer)) {
+      throw new PitonException(
+          ErrorCode.FORBIDDEN,
+          "draft=%s is for main, and only subject=%s can land it on a branch; piton cherry-pick copies it"
+              .formatted(draft, PitonException.quoteValue(proposer)));
     }
   }
 

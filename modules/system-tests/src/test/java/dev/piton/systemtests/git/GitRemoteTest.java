@@ -1,5 +1,9 @@
 package dev.piton.systemtests.git;
 
+import java.net.Socket;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.systemtests.harness.Distribution;
@@ -116,6 +120,19 @@ class GitRemoteTest {
                   """
                       .formatted(url, draft)))
           .isEqualTo("new");
+    }
+  }
+
+  @Test
+  void helperUsesTheFirstUrlThatResponds() throws IOException {
+    // A socket that is bound but does not listen refuses connections, and keeps its port.
+    try (Socket unused = new Socket()) {
+      unused.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+      String closed = "http://127.0.0.1:" + unused.getLocalPort();
+      String http = CLUSTER.getFirstHost().url();
+      for (String urls : List.of(closed + "," + http, closed + "," + getSocketUrl(), "unix://$PWD/absent," + http, getSocketUrl() + "," + closed)) {
+        assertThat(runScript("PITON_URL=%s git ls-remote piton::/git/repo.git".formatted(urls))).contains("refs/heads/main");
+      }
     }
   }
 

@@ -240,6 +240,15 @@ class RefsTest {
   }
 
   @Test
+  void draftForMainThatLandsOnABranchStaysInItsWorkspace() {
+    runScript(
+        """
+        piton branch u; piton checkout main; cd main; echo 1 >u1; piton land --branch u --draft $(piton commit -m Hotfix)
+        fails 1 piton update; piton rebase; piton land; same 1 $(piton cat u1 --rev main)
+        """);
+  }
+
+  @Test
   void conflictNamesAnOntoThatKeepsItsBranch() {
     runScript(
         """

@@ -40,8 +40,8 @@ public final class EarlierLands {
   }
 
   /**
-   * Returns the changeset as which {@code draft} itself landed, or a later draft of its change on
-   * the same target. Returns null for any other draft.
+   * Returns the changeset as which {@code draft} or a later draft of its change landed on the target
+   * of {@code draft}, or null.
    */
   public static @Nullable ChangesetId findLanding(Repository repository, ChangesetId draft) {
     // This also throws for a draft that a restore has lost.
@@ -60,9 +60,15 @@ public final class EarlierLands {
                   .time()
                   .isBefore(changeset.description().time())
           ? landing.changeset()
-          : status.findLandedAs();
+          : hasUnnamedBranch(repository, draft) ? status.findLandedAs() : null;
     }
     return null;
+  }
+
+  /** Such a draft builds on an imported changeset off main, and so is for whichever branch has that. */
+  private static boolean hasUnnamedBranch(Repository repository, ChangesetId draft) {
+    DraftStack stack = DraftStack.readStack(repository, draft);
+    return stack.getTop().findBranch() == null && !stack.base().changeset().isOnMain();
   }
 
   /** Returns the change's last land in the history of {@code branch}, or of main for null. */
