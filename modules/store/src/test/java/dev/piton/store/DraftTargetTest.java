@@ -78,7 +78,9 @@ class DraftTargetTest extends ClusterTestBase {
   void onlyTheProposerMovesAChange() {
     assertFailsWith(ErrorCode.FORBIDDEN, () -> rebaseOnto(QUEUE, draft, BRANCH));
     for (ChangesetId top : List.of(draft, upper)) {
-      assertFailsWith(ErrorCode.FORBIDDEN, () -> store.land(QUEUE, new LandRequest.OfDraft("key", top).withBranch(BRANCH)));
+      assertFailsWith(
+          ErrorCode.FORBIDDEN,
+          () -> store.land(QUEUE, new LandRequest.OfDraft("key", top).withBranch(BRANCH)));
     }
     assertThat(readState(draft)).isEqualTo(DraftState.OPEN);
   }

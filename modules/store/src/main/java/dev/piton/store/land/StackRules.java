@@ -2,6 +2,7 @@ package dev.piton.store.land;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.api.Caller;
 import dev.piton.api.ChangeRecord;
 import dev.piton.api.DraftState;
 import dev.piton.api.DraftStatus;
@@ -10,6 +11,7 @@ import dev.piton.api.RefName;
 import dev.piton.api.StoredDraftKeys;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Description;
+import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.query.read.DraftStack;
@@ -60,7 +62,7 @@ final class StackRules {
     rows.forEach(row -> drafts.put(row.change(), row.id()));
     for (DraftIndex.Row row : rows) {
       checkMayMove(caller, row.id());
-// A first draft that is open is the only one of its change.
+      // A first draft that is open is the only one of its change.
       if (row.state() != DraftState.OPEN || !row.id().equals(row.change())) {
         ChangeRecord record = changes.readRecord(row.id());
         if (row.state() != DraftState.OPEN) {

@@ -1,9 +1,5 @@
 package dev.piton.systemtests.git;
 
-import java.net.Socket;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.systemtests.harness.Distribution;
@@ -13,6 +9,9 @@ import dev.piton.systemtests.harness.TestCluster;
 import dev.piton.systemtests.harness.TestCommand;
 import dev.piton.systemtests.harness.TestNode;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -130,8 +129,14 @@ class GitRemoteTest {
       unused.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
       String closed = "http://127.0.0.1:" + unused.getLocalPort();
       String http = CLUSTER.getFirstHost().url();
-      for (String urls : List.of(closed + "," + http, closed + "," + getSocketUrl(), "unix://$PWD/absent," + http, getSocketUrl() + "," + closed)) {
-        assertThat(runScript("PITON_URL=%s git ls-remote piton::/git/repo.git".formatted(urls))).contains("refs/heads/main");
+      for (String urls :
+          List.of(
+              closed + "," + http,
+              closed + "," + getSocketUrl(),
+              "unix://$PWD/absent," + http,
+              getSocketUrl() + "," + closed)) {
+        assertThat(runScript("PITON_URL=%s git ls-remote piton::/git/repo.git".formatted(urls)))
+            .contains("refs/heads/main");
       }
     }
   }

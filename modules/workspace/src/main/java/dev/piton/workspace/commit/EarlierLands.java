@@ -14,6 +14,7 @@ import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
+import dev.piton.query.read.DraftStack;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -40,8 +41,8 @@ public final class EarlierLands {
   }
 
   /**
-   * Returns the changeset as which {@code draft} or a later draft of its change landed on the target
-   * of {@code draft}, or null.
+   * Returns the changeset as which {@code draft} or a later draft of its change landed on the
+   * target of {@code draft}, or null.
    */
   public static @Nullable ChangesetId findLanding(Repository repository, ChangesetId draft) {
     // This also throws for a draft that a restore has lost.
@@ -65,7 +66,9 @@ public final class EarlierLands {
     return null;
   }
 
-  /** Such a draft builds on an imported changeset off main, and so is for whichever branch has that. */
+  /**
+   * Such a draft builds on an imported changeset off main, and so is for whichever branch has that.
+   */
   private static boolean hasUnnamedBranch(Repository repository, ChangesetId draft) {
     DraftStack stack = DraftStack.readStack(repository, draft);
     return stack.getTop().findBranch() == null && !stack.base().changeset().isOnMain();
