@@ -109,6 +109,12 @@ class DraftTargetTest extends ClusterTestBase {
   }
 
   @Test
+  void draftThatLandedOnABranchIsNotItsOwnRebaseOntoMain() {
+    landOnBranch(draft, BRANCH);
+    assertThat(landDraft(store, rebaseOnto(ALICE, draft, null))).isInstanceOf(LandResult.Landed.class);
+  }
+
+  @Test
   void landOnMainLeavesABackportOpen() {
     landDraft(store, draft);
     ChangesetId backport = rebaseOnto(ALICE, draft, BRANCH);
