@@ -6,10 +6,10 @@
 
 **Cause.** The verifier tried rules until one's keys fitted, parsed a key set whole, downloaded only for an unknown key id, and rounded the issue time up.
 
-**Fix.** The claims choose the rule. Each key is parsed alone, and downloaded keys last at most a day. A failed signature waits for the next download. The issue time is rounded down, and `revoke --subject` returns only in the next second, so that later tokens work. A rule with its own keys is verified on every node before the rate limit.
+**Fix.** The claims choose the rule. Each key is parsed alone, and downloaded keys last at most a day. A failed signature waits for the next download. The issue time is rounded down, and `revoke --subject` returns only in the next second, so that later tokens work. Every node checks the signature before the rate limit, a host with keys that it copies from its upstream; tokens that fail have a limit of their own.
 
 **Rejected.** A 503 for an unknown key: forged tokens would lower the region cache's rank at its hosts.
 
-**Cost.** A refusal by discovered keys takes up to 5 s. Forged tokens of an issuer with discovered keys still count against a host's limit, so access-20 remains for those.
+**Cost.** A refusal by discovered keys takes up to 5 s. Until a node has an issuer's current keys, its valid tokens share the limit of forged ones.
 
-**Test.** `OidcVerifierTest`, `TokenExchangeTest`.
+**Test.** `OidcVerifierTest`, `TokenExchangeTest`; forged tokens of an issuer with discovered keys were checked with a script.

@@ -14,6 +14,7 @@ import java.net.URI;
 import java.text.ParseException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -62,6 +63,11 @@ final class DiscoveredKeys {
     JWKSet known = keys;
     return (known != null && !keysExpiry.isExpired() && token.isSignedBy(known))
         || token.isSignedBy(awaitCurrentKeys());
+  }
+
+  /** Returns the keys of the last download, without waiting for another. */
+  Optional<JWKSet> findKnownKeys() {
+    return Optional.ofNullable(keys);
   }
 
   /** The issuer may have published a key since the last download, so a refusal needs another. */

@@ -81,6 +81,21 @@ public final class OidcVerifier {
         .stream().allMatch(rule -> rule.keySet() != null);
   }
 
+  /** Returns the public keys that this node has downloaded from {@code issuer}, as a key set. */
+  public Optional<String> findKnownKeys(String issuer) {
+    return Optional.ofNullable(keysByIssuer.get(issuer))
+        .flatMap(DiscoveredKeys::findKnownKeys)
+        .map(JWKSet::toString);
+  }
+
+  /**
+   * Returns whether a key of {@code keySet}, a result of {@link #findKnownKeys}, has signed {@code
+   * token}.
+   */
+  public static boolean isSignedBy(OidcToken token, String keySet) {
+    return token.isSignedBy(parseKeys(keySet));
+  }
+
   private static @Nullable TrustRule findMatch(OidcToken token, List<TrustRule> candidates) {
     return candidates.stream()
         .filter(rule -> token.listUnmetClaims(rule).isEmpty())

@@ -24,12 +24,12 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps a cache's policy as new as that of its upstream, by long polls. A shared cache probes its
  * upstream anyway, so its one poll fails over. That would make each idle host probe four times a
- * second, so a host waits on two region caches at once instead. Thread-safe.
+ * second, so a host waits on three region caches at once instead. Thread-safe.
  */
 public final class PolicyFollower implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(PolicyFollower.class);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(400);
-  private static final int HOST_POLL_COUNT = 2;
+  private static final int HOST_POLL_COUNT = 3;
 
   private final HttpRepository upstream;
   private final PolicyHolder policies;
@@ -147,7 +147,7 @@ public final class PolicyFollower implements AutoCloseable {
         }
       }
     }
-    // The other thread polls the only node that is not down.
+    // The other threads poll every node that is not down.
     LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
     return Optional.empty();
   }

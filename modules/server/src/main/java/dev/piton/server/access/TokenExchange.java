@@ -27,6 +27,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +67,10 @@ public final class TokenExchange {
   private final @Nullable NodeTokenSigner signer;
   private final OidcVerifier verifier = new OidcVerifier();
   private final RateLimit rateLimit;
+  private final RateLimit unverifiedRateLimit;
+
+  /** Null except on a host. */
+  private final @Nullable UpstreamIssuerKeys upstreamKeys;
 
   /** Leaves most processors to requests with a token. */
   private final Semaphore verificationPermits =
@@ -85,6 +90,11 @@ public final class TokenExchange {
     signer = role == Role.HOST ? null : new NodeTokenSigner(config.keys().keyStore());
     rateLimit =
         new RateLimit(role == Role.HOST ? MAX_HOST_EXCHANGES_PER_SECOND : MAX_EXCHANGES_PER_SECOND);
+    unverifiedRateLimit = new RateLimit(rateLimit.getCountPerSecond());
+    upstreamKeys = role == Role.HOST ? new UpstreamIssuerKeys(requireNonNull(upstream)) : null;
+    if (role != Role.HOST) {
+      registry.addHandler(UpstreamIssuerKeys.FIND, (_, issuer) -> verifier.findKnownKeys(issuer));
+    }
     // A central cache forwards the call of a region cache, which has verified the token.
     if (role != Role.CENTRAL) {
       registry.addHandler(ExchangedToken.EXCHANGE, (_, token) -> exchangeToken(token));
@@ -134,10 +144,15 @@ public final class TokenExchange {
     Instant now = bounds.latest();
     OidcToken token = new OidcToken(text);
     List<TrustRule> candidates = token.selectCandidates(policy.get().rules(), now);
-    // A forged token then takes nothing from the limit of the valid ones.
     TrustRule verifiedRule =
-        OidcVerifier.hasLocalKeys(token, candidates) ? verifyLocally(token, candidates) : null;
-    if (!rateLimit.tryAcquire()) {
+        OidcVerifier.hasLocalKeys(token, candidates)
+            ? runVerification(() -> verifier.findRule(token, candidates))
+            : null;
+    // A forged token takes nothing from the limit of the valid ones.
+    boolean isSigned =
+        verifiedRule != null
+            || isSignedByKnownKey(token, candidates.getFirst().condition().issuer());
+    if (!(isSigned ? rateLimit : unverifiedRateLimit).tryAcquire()) {
       throw PitonException.overloaded(
           "the node exchanges at most " + rateLimit.getCountPerSecond() + " tokens a second");
     }
@@ -177,12 +192,23 @@ public final class TokenExchange {
             .formatted(rule.name(), UnverifiedTokens.readTokenId(issued), token.describeSource()));
   }
 
-  private TrustRule verifyLocally(OidcToken token, List<TrustRule> candidates) {
+  private boolean isSignedByKnownKey(OidcToken token, String issuer) {
+    Optional<String> keySet =
+        upstreamKeys != null ? upstreamKeys.findKeys(issuer) : verifier.findKnownKeys(issuer);
+    boolean isSigned =
+        keySet.isPresent() && runVerification(() -> OidcVerifier.isSignedBy(token, keySet.get()));
+    if (!isSigned && upstreamKeys != null) {
+      upstreamKeys.startRefreshIfDue(issuer);
+    }
+    return isSigned;
+  }
+
+  private <T> T runVerification(Supplier<T> verification) {
     if (!Deadline.after(VERIFICATION_TIMEOUT).acquirePermits(verificationPermits, 1)) {
       throw PitonException.overloaded("too many exchanges wait for the check of their signature");
     }
     try {
-      return verifier.findRule(token, candidates);
+      return verification.get();
     } finally {
       verificationPermits.release();
     }

@@ -1,7 +1,10 @@
 package dev.piton.systemtests.access;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piton.api.ServiceCall;
+import dev.piton.client.protocol.ServiceRpcs;
 import dev.piton.systemtests.harness.HttpApi;
 import dev.piton.systemtests.harness.Polling;
 import dev.piton.systemtests.harness.Signal;
@@ -11,6 +14,7 @@ import dev.piton.systemtests.harness.TestNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.AutoClose;
@@ -158,6 +162,26 @@ class JoinTest {
             () -> AccessChecks.readStatus(CLUSTER.getFirstHost(), token, "/v1/status") == 401);
       } finally {
         Signal.CONT.sendTo(CLUSTER.getProcess(region));
+      }
+    }
+  }
+
+  /**
+   * A poll of a node that fails silently ends only at its timeout, so two others must be waiting.
+   */
+  @Test
+  void hostPollsThreeRegionCachesForThePolicy() {
+    try (TestCluster cluster =
+        TestCluster.start("--stores", 1, "--regions", 1, "--region-caches", 3, "--hosts", 1)) {
+      String endpoint =
+          "endpoint=\"POST " + ServiceRpcs.getRpc(ServiceCall.Kind.LONG_POLL).path() + "\"";
+      List<HttpApi> regions = cluster.getNodes("region").stream().map(cluster::getApi).toList();
+      for (HttpApi region : regions) {
+        Polling.waitUntil(
+            "a poll of " + region.url(),
+            () ->
+                new String(region.sendRequest("GET", "/metrics", new byte[0]).body(), UTF_8)
+                    .contains(endpoint));
       }
     }
   }

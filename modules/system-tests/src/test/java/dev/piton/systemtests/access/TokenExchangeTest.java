@@ -308,4 +308,29 @@ class TokenExchangeTest {
 
     assertRefusal(issuer.issueToken(GITHUB_CLAIMS), "no valid signature");
   }
+
+  @Test
+  void forgedTokensDoNotUseUpTheLimitOfValidOnes() throws IOException {
+    addRule(
+        "flooded",
+        "--claim",
+        "repository_id=74",
+        "--jwks-file",
+        Files.writeString(CLUSTER.allocatePath(), issuer.formatKeys()));
+    byte[] form =
+        ("grant_type=urn:ietf:params:oauth:grant-type:token-exchange&subject_token_type=urn:ietf:params:oauth:token-type:jwt&subject_token="
+                + issuer.forgeToken(GITHUB_CLAIMS, TestIssuer.generateKey()))
+            .getBytes(UTF_8);
+
+    for (int round = 0; round < 40; round++) {
+      IntStream.range(0, 16)
+          .mapToObj(_ -> CLUSTER.getApi().startRequest("POST", "/v1/token", form))
+          .toList()
+          .forEach(response ->
+              assertThat(new String(response.join().body(), UTF_8))
+                  .doesNotContain("tokens a second"));
+    }
+
+    exchangeForApi(CLUSTER.getFirstHost(), issuer.issueToken(GITHUB_CLAIMS), "read");
+  }
 }

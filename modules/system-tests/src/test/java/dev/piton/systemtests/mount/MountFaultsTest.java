@@ -1,9 +1,11 @@
 package dev.piton.systemtests.mount;
 
 import static dev.piton.systemtests.mount.JobContainer.UNPRIVILEGED_ID;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.io.FileOperations;
+import dev.piton.model.Digest;
 import dev.piton.systemtests.harness.Distribution;
 import dev.piton.systemtests.harness.MountSupport;
 import dev.piton.systemtests.harness.Polling;
@@ -308,5 +310,17 @@ class MountFaultsTest {
     Polling.waitUntil(
         "the read to succeed",
         () -> job.createCommand("cat src/stalled/unread").run().getStdout().equals("text"));
+  }
+
+  @Test
+  void updateRemovesARedactedFile() {
+    landBesideHost(Map.of("outgoing/secret", "outgoing marker"));
+    job.runScript("piton mount src");
+    landBesideHost(Map.of("outgoing/secret", "cleaned"));
+    cluster
+        .createCommand("redact", Digest.compute("outgoing marker".getBytes(UTF_8)))
+        .runSuccessfully();
+
+    assertThat(job.runScript("cd src; piton update >&2; cat outgoing/secret")).isEqualTo("cleaned");
   }
 }

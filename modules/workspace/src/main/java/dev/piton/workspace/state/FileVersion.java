@@ -7,6 +7,7 @@ import dev.piton.model.Decoder;
 import dev.piton.model.Digest;
 import dev.piton.model.Encoder;
 import dev.piton.model.FileMode;
+import dev.piton.model.MountStamp;
 import dev.piton.model.SymlinkTargets;
 import dev.piton.model.TreeValue;
 import dev.piton.workspace.files.Directory;
@@ -108,5 +109,11 @@ public record FileVersion(FileMode mode, BlobId blob, long sizeBytes) {
           default -> FileMode.SUBMODULE;
         };
     return new FileVersion(mode, new BlobId(decoder.readDigest()), decoder.readVarint());
+  }
+
+  /** Returns whether a mount serves this version unchanged, so that no read need prove it. */
+  public boolean hasMountStamp(FileStatus status) {
+    return status.getFileMode() == mode
+        && status.changedNanos() == MountStamp.computeNanos(mode, blob.digest());
   }
 }

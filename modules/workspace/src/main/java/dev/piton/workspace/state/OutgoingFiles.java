@@ -151,7 +151,9 @@ final class OutgoingFiles {
 
   /** Returns {@code status}, which precedes the rename, if it is as {@code entry} expects. */
   private static @Nullable FileStatus findVerified(IndexEntry entry, @Nullable FileStatus status) {
-    return status != null && entry.matchesStatus(status) ? status : null;
+    return status != null && (entry.matchesStatus(status) || entry.version().hasMountStamp(status))
+        ? status
+        : null;
   }
 
   /** A directory that gets a new file keeps its inode. */
@@ -233,16 +235,27 @@ final class OutgoingFiles {
     } else if (status != null) {
       FileStatus verified = findVerified(entry, status);
       WriteAccess.runWritable(
-          workspace,
-          parent,
-          parentPath,
-          () ->
-              removeDetached(
-                  detachFile(parent, entry.path().getName(), detachedName),
-                  detachedName,
-                  entry,
-                  verified));
+          workspace, parent, parentPath, () -> removeFile(parent, entry, detachedName, verified));
     }
+  }
+
+  private void removeFile(
+      Directory parent, IndexEntry entry, String detachedName, @Nullable FileStatus verified) {
+    String name = entry.path().getName();
+    Directory directory;
+    try {
+      directory = detachFile(parent, name, detachedName);
+    } catch (SystemCallException e) {
+      // In a mount, a rename copies the content, which may be redacted. A removal does not.
+      if (e.getErrno() != Errno.EIO
+          || verified == null
+          || !verified.equals(parent.findStatus(name))) {
+        throw e;
+      }
+      parent.removeFile(name);
+      return;
+    }
+    removeDetached(directory, detachedName, entry, verified);
   }
 
   /** Returns the directory of {@code detachedName}, which below a mount point is {@code parent}. */

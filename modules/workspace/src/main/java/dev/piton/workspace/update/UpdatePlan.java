@@ -262,7 +262,9 @@ final class UpdatePlan {
     if (status.isDirectory()) {
       return FileVersion.SUBMODULE.equals(oldVersion) ? oldVersion : null;
     }
-    if (expected != null && expected.isSubstitutedBy(parent, path.getName(), status)) {
+    if (expected != null
+        && (expected.hasMountStamp(status)
+            || expected.isSubstitutedBy(parent, path.getName(), status))) {
       return expected;
     }
     FileVersion version = FileVersion.compute(parent, path.getName(), status);
