@@ -13,3 +13,5 @@
 **Cost.** One more write for a conflict, and 1.5 s while the stores run 0.7.0, which record nothing. Each link stays, at 65 bytes.
 
 **Test.** `PolicyTest`.
+
+**Follow-up.** An independent tester of these fixes (a model) found that a conflict also names results of clean merges (faccess-2). Those are now recorded if their change conflicts elsewhere, or a later draft of the stack may; that costs one more write for each such lower draft. A clean result can be the one that removed the secret, so a redaction skips a merged blob that the tip has.

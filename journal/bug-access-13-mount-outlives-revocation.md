@@ -13,3 +13,5 @@
 **Cost.** One small file for each mount; opens in other mounts reach no helper. It needs `CONFIG_FANOTIFY_ACCESS_PERMISSIONS`. Names, symlinks and open files stay readable, and the mark ends with the helper.
 
 **Test.** `MountFaultsTest`.
+
+**Follow-up.** An independent tester of these fixes (a model) found that no token could land the edits if the repository has a `.gitignore` (faccess-5). Commands now read an unchanged `.gitignore` or `.gitattributes` that the mount refuses from the repository.

@@ -15,3 +15,5 @@ A publication is refused if it continues an outdated version without naming its 
 **Cost.** The leader repeats the merge of each foreign rebase whose files differ between the two parents; not measured. The check errs towards naming: the subject that rebases an amendment whose older version has landed, or that rebased with release 0.6.0, is listed as an editor. Drafts that 0.7.0 stored keep their labels.
 
 **Test.** `AttributionTest`.
+
+**Follow-up.** An independent tester of these fixes (a model) found that a lower draft which was resolved to main's content, and then dropped, took its editor with it (faccess-1), and that a queue was named if main had an edit of an upper draft (faccess-3). The editors of an omitted draft now pass to those above it, and lower drafts that are themselves plain rebases need no merge back.

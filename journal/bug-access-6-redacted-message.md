@@ -13,3 +13,5 @@
 **Cost.** With any redaction, a pack reads the changeset of each commit over 1 KiB; not measured. Git cannot fetch history across that commit.
 
 **Test.** `RedactionTest`.
+
+**Follow-up.** An independent tester of these fixes (a model) found that the command could no longer resolve `git:COMMIT` of such a commit (faccess-4). It now asks for the changeset alone. An existing clone of a view at that changeset can fetch again, but must do so before it pushes.

@@ -9,6 +9,7 @@ import dev.piton.model.TreeId;
 import dev.piton.model.git.GitId;
 import dev.piton.model.git.GitIdList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiFunction;
 
 /** {@link GitIndex} as calls of a service. */
@@ -76,6 +77,22 @@ public record GitIndexService(Repository repository) implements GitIndex {
                       readAbsence(decoder))),
           OBJECT.toListCodec());
 
+  /** As {@link #findObjects}, for a commit whose content is redacted. */
+  static final ServiceMethod<GitId, Optional<ChangesetId>> FIND_CHANGESET =
+      new ServiceMethod<>(
+          "git.find-changeset",
+          LOOKUP,
+          new Codec<>(GitId::writeTo, GitId::readFrom),
+          Codec.CHANGESET_ID.toOptionalCodec());
+
+  /** Returns the changeset of the commit {@code id}, if it has one. */
+  static Optional<ChangesetId> findChangeset(GitIndex index, GitId id) {
+    return index.findObjects(List.of(id), Absence.NO_COMMIT).getFirst()
+            instanceof GitObject.Commit commit
+        ? Optional.ofNullable(commit.changeset())
+        : Optional.empty();
+  }
+
   /** Makes a node answer this service's calls from {@code index}. */
   public static void addHandlers(ServiceRegistry registry, GitIndex index, ObjectSource source) {
     // A node needs each commit's parents, and checks the commits that it sends itself.
@@ -95,6 +112,7 @@ public record GitIndexService(Repository repository) implements GitIndex {
         (caller, range) ->
             guard.apply(caller, limitObjects(index.readCommits(range.last(), range.count()))));
     registry.addHandler(READ_COMMIT_IDS, (_, changesets) -> index.readCommitIds(changesets));
+    registry.addHandler(FIND_CHANGESET, (_, id) -> findChangeset(index, id));
     registry.addHandler(READ_ID_LISTS, (_, trees) -> index.readIdLists(trees));
     registry.addHandler(
         FIND_OBJECTS,

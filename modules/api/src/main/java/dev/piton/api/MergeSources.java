@@ -9,7 +9,8 @@ import java.time.Duration;
 import java.util.List;
 
 /**
- * The blobs whose content a conflict's merged blob holds, so that their redaction covers it.
+ * The blobs whose content a merged blob holds that a conflict may name, so that their redaction
+ * covers it.
  *
  * @param sources the base, ours and theirs, as far as they are files
  */
@@ -33,8 +34,9 @@ public record MergeSources(BlobId merged, List<BlobId> sources) {
   /** Stores of release 0.7.0 answer with UNAVAILABLE, which a client repeats until its deadline. */
   private static final Duration FIRST_TIMEOUT = Duration.ofMillis(1500);
 
-  /** Has no effect while the stores lack {@link #RECORD}. */
-  public static void recordMerges(Repository repository, Caller caller, List<MergeSources> merges) {
+  /** Returns false, and has no effect, while the stores lack {@link #RECORD}. */
+  public static boolean recordMerges(
+      Repository repository, Caller caller, List<MergeSources> merges) {
     Deadline deadline = Deadline.after(FIRST_TIMEOUT);
     try {
       var _ =
@@ -45,10 +47,12 @@ public record MergeSources(BlobId merged, List<BlobId> sources) {
         throw e;
       }
       // Those stores state no reason but this message.
-      if (!String.valueOf(e.getMessage()).contains(ServiceRegistry.UNKNOWN_METHOD_MESSAGE)) {
-        var _ = RECORD.call(repository, caller, merges);
+      if (String.valueOf(e.getMessage()).contains(ServiceRegistry.UNKNOWN_METHOD_MESSAGE)) {
+        return false;
       }
+      var _ = RECORD.call(repository, caller, merges);
     }
+    return true;
   }
 
   public void writeTo(Encoder encoder) {

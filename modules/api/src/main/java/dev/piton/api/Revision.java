@@ -10,7 +10,7 @@ import dev.piton.model.ErrorCode;
 import dev.piton.model.GitCommitId;
 import dev.piton.model.PitonException;
 import dev.piton.model.git.GitId;
-import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -99,10 +99,17 @@ public sealed interface Revision {
           throw e;
         }
       }
-      if (index.findObjects(List.of(id), GitIndex.Absence.NO_COMMIT).getFirst()
-              instanceof GitObject.Commit found
-          && found.changeset() != null) {
-        return found.changeset();
+      Optional<ChangesetId> found;
+      try {
+        found = GitIndexService.findChangeset(index, id);
+      } catch (PitonException e) {
+        if (e.getCode() != ErrorCode.REDACTED) {
+          throw e;
+        }
+        found = GitIndexService.FIND_CHANGESET.call(repository, id);
+      }
+      if (found.isPresent()) {
+        return found.get();
       }
       throw PitonException.notFound(
           "rev=%s is not the commit of a changeset or a draft; one of a side branch has none"

@@ -43,6 +43,9 @@ final class AppliedChange {
     result = new TreeMerge(content, delta, base, onto).mergeTrees(attributesRoot, true);
     tree = new MergedTree(repository, result.getOurs(), result.getFiles());
     conflicts = result.listConflicts();
+    if (conflicts.isEmpty()) {
+      content.finishCleanMerge();
+    }
     content.flushBatch();
   }
 

@@ -32,6 +32,8 @@ final class DraftContent implements MergeContent {
   private final List<StoredObject> batch = new ArrayList<>();
   private final List<MergeSources> unrecordedMerges = new ArrayList<>();
   private long batchBytes;
+  private boolean hasLaterDraft;
+  private boolean canRecord = true;
 
   DraftContent(Repository repository, Caller caller) {
     this.repository = repository;
@@ -63,9 +65,11 @@ final class DraftContent implements MergeContent {
   }
 
   @Override
-  public BlobRef storeConflict(byte[] content, FileMerge inputs) {
+  public BlobRef storeMerge(byte[] content, FileMerge inputs, boolean isConflict) {
     List<BlobId> sources = new ArrayList<>();
-    for (TreeValue value : Arrays.asList(inputs.base(), inputs.ours(), inputs.theirs())) {
+    // Only a conflict's markers can quote a line that the base alone has.
+    for (TreeValue value :
+        Arrays.asList(isConflict ? inputs.base() : null, inputs.ours(), inputs.theirs())) {
       if (value instanceof TreeValue.File file) {
         sources.add(file.blob().id());
       }
@@ -77,11 +81,23 @@ final class DraftContent implements MergeContent {
     return storeContent(content);
   }
 
-  private void recordMerges() {
-    if (!unrecordedMerges.isEmpty()) {
-      MergeSources.recordMerges(repository, caller, List.copyOf(unrecordedMerges));
+  /** States whether a conflict of a later draft may name the results of the next merge. */
+  void setHasLaterDraft(boolean value) {
+    hasLaterDraft = value;
+  }
+
+  /** Follows a merge without conflicts. Its results need no record if only its draft names them. */
+  void finishCleanMerge() {
+    if (!hasLaterDraft) {
       unrecordedMerges.clear();
     }
+  }
+
+  private void recordMerges() {
+    if (!unrecordedMerges.isEmpty() && canRecord) {
+      canRecord = MergeSources.recordMerges(repository, caller, List.copyOf(unrecordedMerges));
+    }
+    unrecordedMerges.clear();
   }
 
   /** Returns a draft that is not listed, and has the content that was stored so far. */

@@ -113,10 +113,7 @@ final class FileMerger {
       conflict = base == null ? ConflictReason.ADD_ADD : ConflictReason.CONTENT;
       text = ConflictMarkers.mergeWithMarkers(baseText, theirText, ourText);
     }
-    BlobRef blob =
-        conflict == null
-            ? content.storeContent(requireNonNull(text))
-            : content.storeConflict(requireNonNull(text), merge);
+    BlobRef blob = content.storeMerge(requireNonNull(text), merge, conflict != null);
     return new MergedFile(merge, new TreeValue.File(mode, blob), conflict);
   }
 }

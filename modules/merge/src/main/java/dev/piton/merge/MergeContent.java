@@ -14,8 +14,8 @@ public interface MergeContent {
   /** Keeps merged content for the consumer of the result. */
   BlobRef storeContent(byte[] content);
 
-  /** As {@link #storeContent}, for the result of a conflict, whose id the sender learns. */
-  default BlobRef storeConflict(byte[] content, FileMerge inputs) {
+  /** As {@link #storeContent}, for the merge of the texts of {@code inputs}. */
+  default BlobRef storeMerge(byte[] content, FileMerge inputs, boolean isConflict) {
     return storeContent(content);
   }
 }

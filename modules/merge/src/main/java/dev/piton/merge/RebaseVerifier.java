@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Change;
 import dev.piton.api.FileEdit;
+import dev.piton.api.Lineage;
 import dev.piton.api.Repository;
 import dev.piton.model.BlobRef;
 import dev.piton.model.BlobWriter;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -95,9 +97,27 @@ public final class RebaseVerifier implements MergeContent {
     Set<RepositoryPath> paths = new HashSet<>(delta.changes().keySet());
     paths.addAll(edits.keySet());
     return oldParent.findCommonPosition(newParent) >= oldParent.getLandedTop().position()
-        && newParent
-            .readSteps(paths, landedPosition, newParent.getTop().position(), false, 1)
-            .isEmpty();
+        && (hasSameLowerDrafts()
+            || newParent
+                .readSteps(paths, landedPosition, newParent.getTop().position(), false, 1)
+                .isEmpty());
+  }
+
+  /**
+   * Returns whether each lower draft is an old one, or a rebase of it that the leader found plain.
+   */
+  private boolean hasSameLowerDrafts() {
+    Set<ChangesetId> oldIds =
+        oldParent.listDrafts().stream().map(Ancestry.Step::id).collect(Collectors.toSet());
+    return newParent.listDrafts().stream()
+        .allMatch(step -> {
+          Changeset draft = step.changeset();
+          String subject = draft.description().subject();
+          return oldIds.contains(step.id())
+              || (oldIds.contains(Lineage.findPredecessor(draft, Lineage.Kind.REBASE))
+                  && !subject.equals(Lineage.findProposer(draft))
+                  && !Lineage.listEditors(draft).contains(subject));
+        });
   }
 
   /** Returns whether {@code edits}, merged back onto the old parent, give the predecessor again. */

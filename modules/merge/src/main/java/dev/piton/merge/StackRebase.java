@@ -232,6 +232,7 @@ final class StackRebase {
   private AppliedChange applyDraft(PendingDraft pending) {
     Changeset draft = pending.draft().changeset();
     Ancestry parent = stack.truncateAt(pending.draft().position() - 1);
+    content.setHasLaterDraft(!pending.draft().id().equals(stack.getTop().id()));
     Amendment change =
         pending.olderVersion() == null
             ? new Amendment(parent, Delta.readChange(repository, draft))

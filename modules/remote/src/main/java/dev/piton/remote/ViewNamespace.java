@@ -129,7 +129,14 @@ final class ViewNamespace implements Namespace, PushedStack.BaseFinder {
   /** Returns null also for a view of other paths. */
   private @Nullable CommitNode findListedView(GitId id) {
     ChangesetId changeset = listedViews.getIfPresent(id);
-    CommitNode view = changeset == null ? null : buildView(changeset);
+    CommitNode view =
+        changeset == null
+                || repository
+                    .getPolicy()
+                    .redactions()
+                    .isRedacted(repository.readChangeset(changeset).description().message())
+            ? null
+            : buildView(changeset);
     return view != null && view.getId().equals(id) ? view : null;
   }
 

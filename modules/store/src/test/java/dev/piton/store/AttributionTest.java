@@ -202,4 +202,29 @@ class AttributionTest extends ClusterTestBase {
     assertThat(Lineage.findProposer(landed)).isEqualTo("proposer");
     return Lineage.listEditors(landed);
   }
+
+  @Test
+  void editThatMainHasMakesNoEditorAboveADraftOfTheSameFile() {
+    ChangesetId lower = store.createDraft(PROPOSER, createChange(base, NEW_RULE));
+    ChangesetId upper =
+        store.createDraft(
+            PROPOSER,
+            createChange(lower, writeText("rules", OLD_RULES + "rule\nmore\n"), ENDPOINT));
+
+    assertThat(landAndListEditors(rebaseDraft(QUEUE, upper, landOnTip(store, ENDPOINT)))).isEmpty();
+  }
+
+  @Test
+  void subjectThatEmptiedALowerDraftIsNamedOnceThatIsDropped() {
+    ChangesetId lower = store.createDraft(PROPOSER, createChange(base, NEW_RULE));
+    ChangesetId upper = store.createDraft(PROPOSER, createChange(lower, ENDPOINT));
+    ChangesetId conflicting = landOnTip(store, writeText("rules", OLD_RULES + "other\n"));
+    ChangesetId resolved =
+        new DraftRewriter(store)
+            .rebaseDraft(
+                OTHER, upper, new Revision.Id(conflicting), List.of(writeText("rules", OLD_RULES)));
+    ChangesetId tip = landOnTip(store, writeText("rules", OLD_RULES));
+
+    assertThat(landAndListEditors(rebaseDraft(PROPOSER, resolved, tip))).containsExactly("other");
+  }
 }

@@ -38,8 +38,10 @@ import dev.piton.model.ObjectId;
 import dev.piton.model.PathSelection;
 import dev.piton.model.PitonException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -276,5 +278,46 @@ class PolicyTest extends ClusterTestBase {
     assertFailsWith(
         ErrorCode.REDACTED,
         () -> store.readObject(new BlobId(Digest.compute(secretChunk.getBytes(UTF_8)))));
+  }
+
+  @Test
+  void redactionCoversACleanMergeThatAConflictNamesButNotOneThatTheTipHas() {
+    String lines = "\na\nb\nc\n%sd\ne\nf\n";
+    Function<String, FileEdit> writeEnv = text -> writeText("env", text);
+    ChangesetId base = landOnTip(store, writeEnv.apply("1" + lines.formatted("") + "1"));
+    waitUntil(() -> PolicyChange.READ_BASE.call(store, ADMIN, true).supportsApply());
+    ChangesetId lower =
+        store.createDraft(
+            ADMIN, createChange(base, writeEnv.apply("2" + lines.formatted("") + "1")));
+    ChangesetId upper =
+        store.createDraft(
+            ADMIN, createChange(lower, writeEnv.apply("2" + lines.formatted("") + "2")));
+    String leaked = "1" + lines.formatted("secret\n") + "3";
+    ChangesetId leak = landOnTip(store, writeEnv.apply(leaked));
+    ConflictException.Conflict conflict =
+        catchThrowableOfType(
+                ConflictException.class,
+                () ->
+                    new DraftRewriter(store)
+                        .rebaseDraft(ADMIN, upper, new Revision.Id(leak), List.of()))
+            .getConflicts()
+            .getFirst();
+    MergeSources.RECORD.call(
+        store,
+        ADMIN,
+        List.of(
+            new MergeSources(
+                new BlobId(Digest.compute("cleaned".getBytes(UTF_8))),
+                List.of(new BlobId(Digest.compute(leaked.getBytes(UTF_8)))))));
+    landOnTip(store, writeEnv.apply("cleaned"));
+
+    redactTexts(leaked);
+    redactTexts("another secret");
+
+    for (String id : Arrays.asList(conflict.ours(), conflict.merged())) {
+      assertFailsWith(ErrorCode.REDACTED, () -> store.readObject(BlobId.parse(requireNonNull(id))));
+    }
+    assertThat(Blobs.readBytes(store, Lands.readFileAtMain(store, "env").blob()))
+        .isEqualTo("cleaned".getBytes(UTF_8));
   }
 }

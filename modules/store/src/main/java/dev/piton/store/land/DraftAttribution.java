@@ -56,7 +56,16 @@ public final class DraftAttribution {
       return Set.of();
     }
     Set<String> writers = listWriters(index, objects, List.of(predecessor));
-    if (!writers.contains(caller.subject()) && !isPlainRebase(change, lineage, predecessor)) {
+    List<ChangesetId> omittedDrafts =
+        listOmittedDrafts(objects.readChangeset(predecessor), change.base());
+    // Whoever edited a lower draft until it was empty has removed it from below this one.
+    for (ChangesetId omitted : omittedDrafts) {
+      Set<String> editors = listWriters(index, objects, List.of(omitted));
+      editors.remove(index.readProposer(omitted, objects));
+      writers.addAll(editors);
+    }
+    if (!writers.contains(caller.subject())
+        && !isPlainRebase(change, lineage, predecessor, omittedDrafts)) {
       writers.add(caller.subject());
     }
     return writers;
@@ -81,7 +90,8 @@ public final class DraftAttribution {
     return writers;
   }
 
-  private boolean isPlainRebase(Change change, Lineage lineage, ChangesetId predecessorId) {
+  private boolean isPlainRebase(
+      Change change, Lineage lineage, ChangesetId predecessorId, List<ChangesetId> omittedDrafts) {
     Changeset predecessor = objects.readChangeset(predecessorId);
     Description description = predecessor.description();
     Set<RepositoryPath> guardedPaths = new HashSet<>(change.requireUnchanged());
@@ -96,8 +106,7 @@ public final class DraftAttribution {
       return false;
     }
     try {
-      return rebaseCheck.hasSameEdits(
-          repository, predecessorId, change, listOmittedDrafts(predecessor, change.base()));
+      return rebaseCheck.hasSameEdits(repository, predecessorId, change, omittedDrafts);
     } catch (PitonException e) {
       if (e.getCode() != ErrorCode.TOO_LARGE && e.getCode() != ErrorCode.REDACTED) {
         throw e;

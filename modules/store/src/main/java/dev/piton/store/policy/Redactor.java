@@ -26,8 +26,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -59,18 +59,24 @@ final class Redactor {
    * delays no other change.
    */
   boolean prepareRedaction(Policy old, List<BlobId> ids) {
-    return awaitScan(resolveRedactions(old, ids).subtract(old.redactions())).isPresent();
+    return awaitScan(createScanTarget(old, ids)) != null;
   }
 
   Policy redactBlobs(Policy old, List<BlobId> ids) {
-    Redactions next = resolveRedactions(old, ids);
-    // After a restore, the tip may have a blob that is already redacted.
-    Redactions added = next.subtract(old.redactions());
-    long scannedSequence =
-        awaitScan(added)
-            .orElseThrow(
-                () -> PitonException.overloaded("the scan of main's tip is still running"));
+    TipScan scan = awaitScan(createScanTarget(old, ids));
+    if (scan == null) {
+      throw PitonException.overloaded("the scan of main's tip is still running");
+    }
     dropScan();
+    long scannedSequence = scan.getResult().join();
+    // A merge that the tip has may be the one that removed the secret.
+    Redactions next =
+        resolveObjects(
+            old,
+            addBlobs(old, ids),
+            id ->
+                scan.getTarget().mergedBlobs().contains(id) && !scan.getFoundBlobs().contains(id));
+    Redactions added = next.subtract(old.redactions());
     logClient.getFence().announcePolicy(old.withRedactions(next));
     // Once this entry is applied, so is every land that was checked without the new list.
     LogClient.awaitApplied(
@@ -102,38 +108,50 @@ final class Redactor {
                 old.redactions().isEmpty() ? 0 : old.redactions().getCleanSequence())));
   }
 
-  private Redactions resolveRedactions(Policy old, List<BlobId> ids) {
+  /** It has only the new blobs: after a restore, the tip may have one that is already redacted. */
+  private TipScan.Target createScanTarget(Policy old, List<BlobId> ids) {
     if (ids.contains(EMPTY_BLOB)) {
       throw PitonException.invalidRequest(
           "blob="
               + EMPTY_BLOB
               + " is the empty file; a command that computed this id has probably failed");
     }
-    Set<BlobId> blobs = new HashSet<>(old.redactions().getBlobIds());
-    blobs.addAll(ids);
-    return resolveObjects(blobs, old.redactions().getCleanSequence());
+    Redactions added =
+        resolveObjects(old, addBlobs(old, ids), _ -> false).subtract(old.redactions());
+    return new TipScan.Target(
+        added,
+        added.getBlobIds().stream()
+            .flatMap(blob -> listMergedBlobs(blob).stream())
+            .collect(Collectors.toSet()));
   }
 
-  /** Returns the sequence of a tip without {@code redactions}, or nothing while a scan runs. */
-  private OptionalLong awaitScan(Redactions redactions) {
-    TipScan scan = findScan(redactions);
+  private static Set<BlobId> addBlobs(Policy old, List<BlobId> ids) {
+    Set<BlobId> blobs = new HashSet<>(old.redactions().getBlobIds());
+    blobs.addAll(ids);
+    return blobs;
+  }
+
+  /** Returns a scan that has found none of the target's redactions, or null while one runs. */
+  private @Nullable TipScan awaitScan(TipScan.Target target) {
+    TipScan scan = findScan(target);
     Deadline deadline = Deadline.after(SCAN_WAIT);
-    if (!deadline.awaitCompletion(scan.getResult()) || !scan.getRedactions().equals(redactions)) {
-      return OptionalLong.empty();
+    if (!deadline.awaitCompletion(scan.getResult()) || !scan.getTarget().equals(target)) {
+      return null;
     }
     try {
-      return OptionalLong.of(deadline.awaitResult(scan.getResult(), "the scan of main's tip"));
+      var _ = deadline.awaitResult(scan.getResult(), "the scan of main's tip");
+      return scan;
     } catch (PitonException e) {
       dropScan();
       throw translateFailure(e);
     }
   }
 
-  /** Starts a scan unless one of these redactions exists, or one of others is running. */
-  private synchronized TipScan findScan(Redactions redactions) {
+  /** Starts a scan unless one of this target exists, or one of another is running. */
+  private synchronized TipScan findScan(TipScan.Target target) {
     if (lastScan == null
-        || (lastScan.getResult().isDone() && !lastScan.getRedactions().equals(redactions))) {
-      lastScan = new TipScan(storage.getObjects(), redactions, logClient.getTip());
+        || (lastScan.getResult().isDone() && !lastScan.getTarget().equals(target))) {
+      lastScan = new TipScan(storage.getObjects(), target, logClient.getTip());
     }
     return lastScan;
   }
@@ -161,13 +179,12 @@ final class Redactor {
         var _ = storage.getObjects().findBlob(id);
       }
     }
-    return old.withRedactions(resolveObjects(blobs, old.redactions().getCleanSequence()));
+    return old.withRedactions(resolveObjects(old, blobs, _ -> false));
   }
 
   /** Returns {@code old} itself unless a blob that arrived since shares a redacted chunk. */
   Policy releaseSharedChunks(Policy old) {
-    Redactions next =
-        resolveObjects(old.redactions().getBlobIds(), old.redactions().getCleanSequence());
+    Redactions next = resolveObjects(old, old.redactions().getBlobIds(), _ -> false);
     return next.equals(old.redactions()) ? old : old.withRedactions(next);
   }
 
@@ -192,10 +209,19 @@ final class Redactor {
     }
   }
 
-  /** Each of {@code blobs} covers the merged blobs that hold its content, and their objects. */
-  private Redactions resolveObjects(Set<BlobId> blobs, long cleanSequence) {
+  /**
+   * Each of {@code blobs} covers those of its merged blobs that {@code old} did, or {@code isAdded}
+   * accepts.
+   */
+  private Redactions resolveObjects(Policy old, Set<BlobId> blobs, Predicate<BlobId> isAdded) {
     Map<BlobId, List<BlobId>> coveredByBlob = new HashMap<>();
-    blobs.forEach(blob -> coveredByBlob.put(blob, listCoveredBlobs(blob)));
+    blobs.forEach(blob ->
+        coveredByBlob.put(
+            blob,
+            Stream.concat(
+                    Stream.of(blob),
+                    listMergedBlobs(blob).stream().filter(isAdded.or(old.redactions()::isRedacted)))
+                .toList()));
     Map<BlobId, List<ObjectId>> parts =
         resolveParts(
             coveredByBlob.values().stream().flatMap(List::stream).collect(Collectors.toSet()));
@@ -208,11 +234,11 @@ final class Redactor {
                     Stream.<ObjectId>concat(Stream.of(id), requireNonNull(parts.get(id)).stream()))
                 .filter(id -> !id.equals(blob))
                 .toList()));
-    return new Redactions(objectsByBlob, cleanSequence);
+    return new Redactions(objectsByBlob, old.redactions().getCleanSequence());
   }
 
-  /** Returns {@code blob}, and the merged blobs that derive from it. */
-  private List<BlobId> listCoveredBlobs(BlobId blob) {
+  /** Returns the merged blobs that derive from {@code blob}, also through others. */
+  private List<BlobId> listMergedBlobs(BlobId blob) {
     List<BlobId> covered = new ArrayList<>(List.of(blob));
     Set<BlobId> seen = new HashSet<>(covered);
     for (int index = 0; index < covered.size() && covered.size() < MAX_COVERED_COUNT; index++) {
@@ -220,7 +246,7 @@ final class Redactor {
           .filter(seen::add)
           .forEach(covered::add);
     }
-    return covered.subList(0, Math.min(covered.size(), MAX_COVERED_COUNT));
+    return covered.subList(1, Math.min(covered.size(), MAX_COVERED_COUNT));
   }
 
   /**

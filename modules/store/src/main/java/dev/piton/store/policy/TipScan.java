@@ -2,6 +2,7 @@ package dev.piton.store.policy;
 
 import dev.piton.api.Redactions;
 import dev.piton.api.Tip;
+import dev.piton.model.BlobId;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.Tree;
 import dev.piton.model.TreeId;
@@ -23,15 +24,23 @@ final class TipScan {
   private static final int THREAD_COUNT =
       Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
 
+  /**
+   * @param mergedBlobs blobs that the tip may have, and that are only looked for
+   */
+  record Target(Redactions redactions, Set<BlobId> mergedBlobs) {}
+
   private record Subtree(RepositoryPath path, TreeId id) {}
 
   private final ObjectTable objects;
+  private final Target target;
   private final Redactions redactions;
+  private final Set<BlobId> foundBlobs = ConcurrentHashMap.newKeySet();
   private final CompletableFuture<Long> result = new CompletableFuture<>();
 
-  TipScan(ObjectTable objects, Redactions redactions, Tip tip) {
+  TipScan(ObjectTable objects, Target target, Tip tip) {
     this.objects = objects;
-    this.redactions = redactions;
+    this.target = target;
+    this.redactions = target.redactions();
     ForkJoinPool pool = new ForkJoinPool(THREAD_COUNT);
     pool.execute(() -> {
       try {
@@ -45,8 +54,15 @@ final class TipScan {
     });
   }
 
-  Redactions getRedactions() {
-    return redactions;
+  Target getTarget() {
+    return target;
+  }
+
+  /**
+   * Returns those of the target's {@code mergedBlobs} that the tip has, once the scan has ended.
+   */
+  Set<BlobId> getFoundBlobs() {
+    return foundBlobs;
   }
 
   /** Completes with the tip's sequence, or fails with REDACTED. */
@@ -73,9 +89,13 @@ final class TipScan {
     for (Tree.Member member : objects.readTreeOnce(tree.id()).members()) {
       if (member.value() instanceof TreeValue.Directory directory) {
         children.add(new Subtree(resolvePath(tree, member), directory.id()));
-      } else if (member.value() instanceof TreeValue.File file
-          && (file.blob().manifest() != null || redactions.isRedacted(file.blob().id()))) {
-        redactions.checkChunks(resolvePath(tree, member), file, objects::readObject);
+      } else if (member.value() instanceof TreeValue.File file) {
+        if (target.mergedBlobs().contains(file.blob().id())) {
+          foundBlobs.add(file.blob().id());
+        }
+        if (file.blob().manifest() != null || redactions.isRedacted(file.blob().id())) {
+          redactions.checkChunks(resolvePath(tree, member), file, objects::readObject);
+        }
       }
     }
     return children;

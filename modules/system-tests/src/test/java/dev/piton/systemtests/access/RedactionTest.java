@@ -406,6 +406,7 @@ class RedactionTest {
         api.postJson("/v1/land", createChange.apply("message/landed")).get("changeset").asString();
     assertThat(CLUSTER.createCommand("redact", hashText(message)).run().assertExitCode(1).stderr())
         .contains("main's tip");
+    String commit = api.getJson("/v1/show?rev=" + leak).get("git_id").asString();
     api.landFiles("Another long message\n".repeat(60), Map.of("message/later", "text"));
 
     AccessChecks.changePolicy(CLUSTER, "redact", hashText(message));
@@ -427,6 +428,12 @@ class RedactionTest {
             .hasMessageContaining("is redacted");
       }
     }
+    assertThat(
+            CLUSTER
+                .createCommand("cat", "message/landed", "--rev", "git:" + commit)
+                .runSuccessfully()
+                .getStdout())
+        .isEqualTo("text");
     for (String target : List.of("/v1/land", "/v1/drafts")) {
       assertRedacted(
           api.sendRequest(

@@ -258,7 +258,17 @@ class MountFaultsTest {
   @Test
   void revocationEndsTheReadsOfItsMountAloneAndKeepsItsEdits() {
     landBesideHost(
-        Map.of("revoked/cached", "cached", "revoked/unread", "unread", "revoked/edited", "old "));
+        Map.of(
+            "revoked/cached",
+            "cached",
+            "revoked/unread",
+            "unread",
+            "revoked/edited",
+            "old ",
+            "revoked/.gitignore",
+            "*.o\n",
+            "revoked/.gitattributes",
+            "*.bin binary\n"));
     String token =
         cluster
             .createCommand("token", "issue", cluster.getDirectory(), "--subject", "revoked-job")
@@ -287,7 +297,7 @@ class MountFaultsTest {
     assertThat(job.runScript("cd 'my src/revoked'; printf ' new' >created; cat edited created"))
         .isEqualTo("old edit new");
     job.runScript(
-        "cd 'my src'; piton land -m Edit --author 'Job <job@example.com>' revoked/edited");
+        "cd 'my src'; touch revoked/ignored.o; piton status; piton land -m Edit --author 'Job <job@example.com>' revoked/edited");
     assertThat(cluster.createCommand("cat", "revoked/edited").runSuccessfully().getStdout())
         .isEqualTo("old edit");
   }

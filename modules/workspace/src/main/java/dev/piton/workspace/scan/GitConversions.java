@@ -261,7 +261,15 @@ public final class GitConversions implements AutoCloseable {
     FileMode mode = status == null ? null : status.getFileMode();
     if (status != null && (mode == FileMode.FILE || mode == FileMode.EXECUTABLE)) {
       Limits.checkLimit(path + " size_bytes", status.sizeBytes(), MAX_FILE_BYTES);
-      contents.add(files.readContent(new LocalChange(path, null, mode, status.sizeBytes(), 0)));
+      LocalChange file = new LocalChange(path, null, mode, status.sizeBytes(), 0);
+      contents.add(
+          requireNonNull(
+              IgnoreRules.readRuleFile(
+                  () -> files.readContent(file),
+                  repository,
+                  state.base().changeset(),
+                  path,
+                  status)));
     }
     return contents;
   }

@@ -9,15 +9,18 @@ import dev.piton.api.Want;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.FileMode;
 import dev.piton.model.Limits;
+import dev.piton.model.MountStamp;
 import dev.piton.model.PathSelection;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeValue;
 import dev.piton.workspace.files.Directories;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.DirectoryCursor;
+import dev.piton.workspace.files.Errno;
 import dev.piton.workspace.files.FileNames;
 import dev.piton.workspace.files.FileStatus;
 import dev.piton.workspace.files.MemoryCharge;
+import dev.piton.workspace.files.SystemCallException;
 import dev.piton.workspace.gitconfig.GitSettings;
 import dev.piton.workspace.state.Layout;
 import dev.piton.workspace.state.LockedWorkspace;
@@ -210,8 +213,36 @@ public final class IgnoreRules implements AutoCloseable {
       return NO_RULES;
     }
     chargeFile(path, status.sizeBytes());
-    byte[] content = Directories.findContent(directory, FILE_NAME);
+    byte[] content =
+        readRuleFile(
+            () -> Directories.findContent(directory, FILE_NAME),
+            repository,
+            changeset,
+            path,
+            status);
     return content == null ? NO_RULES : parseRules(content);
+  }
+
+  /**
+   * A mount whose token is revoked opens no unchanged file, which this command's token may read.
+   */
+  static byte @Nullable [] readRuleFile(
+      Supplier<byte @Nullable []> localReader,
+      Supplier<Repository> repository,
+      ChangesetId changeset,
+      RepositoryPath path,
+      FileStatus status) {
+    try {
+      return localReader.get();
+    } catch (SystemCallException e) {
+      if (e.getErrno() == Errno.EPERM
+          && fetchValues(repository, changeset, List.of(path)).get(path)
+              instanceof TreeValue.File file
+          && MountStamp.matchesValue(status.changedNanos(), file)) {
+        return Blobs.readBytes(repository.get(), file.blob());
+      }
+      throw e;
+    }
   }
 
   private IgnoreFile fetchRules(RepositoryPath path, @Nullable TreeValue value) {
