@@ -16,4 +16,4 @@ A publication is refused if it continues an outdated version without naming its 
 
 **Test.** `AttributionTest`.
 
-**Follow-up.** An independent tester of these fixes (a model) found that a lower draft which was resolved to main's content, and then dropped, took its editor with it (faccess-1), and that a queue was named if main had an edit of an upper draft (faccess-3). The editors of an omitted draft now pass to those above it, and lower drafts that are themselves plain rebases need no merge back.
+**Follow-up.** An independent tester of these fixes (a model) found that a lower draft which was resolved to main's content, and then dropped, took its editor with it (faccess-1), and that a queue was named if main had an edit of an upper draft (faccess-3). The editors of an omitted draft now pass to those above it, and lower drafts that are themselves plain rebases need no merge back. An edit that follows the rename of a draft, which a later one undoes, names the subject too (faccess-6).

@@ -1250,7 +1250,7 @@ components:
               type: string
               enum: [invalid_request, unauthenticated, forbidden, not_found, conflict, redacted, too_large, overloaded, unavailable]
             message: {type: string}
-            reason: {type: string, description: 'A cause on which a client can act: shutting_down, voter_not_current, stale_version or empty_rebase. More may follow.'}
+            reason: {type: string, description: 'A cause on which a client can act: shutting_down, no_policy, voter_not_current, stale_version or empty_rebase. More may follow.'}
             landed:
               type: string
               description: On every error of a land. After unknown, send the request again with the same key.

@@ -26,7 +26,10 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Implements {@link RebaseCheck} by repeating the merge. It writes nothing. Not thread-safe. */
+/**
+ * Implements {@link dev.piton.api.RebaseCheck} by repeating the merge. It writes nothing. Not
+ * thread-safe.
+ */
 public final class RebaseVerifier implements MergeContent {
   private final Repository repository;
   private final Ancestry oldParent;
@@ -40,7 +43,7 @@ public final class RebaseVerifier implements MergeContent {
     newParent = Ancestry.readAncestry(repository, parentId);
   }
 
-  /** See {@link RebaseCheck#hasSameEdits}. */
+  /** See {@link dev.piton.api.RebaseCheck#hasSameEdits}. */
   public static boolean hasSameEdits(
       Repository repository,
       ChangesetId predecessor,
@@ -123,6 +126,10 @@ public final class RebaseVerifier implements MergeContent {
   /** Returns whether {@code edits}, merged back onto the old parent, give the predecessor again. */
   private boolean isReversible(
       Delta delta, Map<RepositoryPath, FileEdit> edits, PathValues parent) {
+    // An edit that follows a draft's rename stays at the new path when the draft undoes that.
+    if (!delta.changes().keySet().containsAll(edits.keySet())) {
+      return false;
+    }
     List<Difference> differences = new ArrayList<>();
     Map<RepositoryPath, RepositoryPath> renames = new HashMap<>();
     edits.forEach((path, edit) -> {

@@ -219,14 +219,16 @@ final class StackRebase {
     ChangeRecord record = landedDrafts.findRecord(draft);
     return record == null
         || (!record.isDiscarded()
-            && rules.hasTarget(record) && !hasLandedElsewhere(record, draft)
+            && rules.hasTarget(record)
+            && !hasLandedElsewhere(record, draft)
             && landedDrafts.hasSameEdits(draft, record.getLatest().draft()));
   }
 
   /** Such a draft cannot land again, although the target of this rebase lacks it. */
   private boolean hasLandedElsewhere(ChangeRecord record, ChangesetId draft) {
     DraftStatus.Landing landing = record.getMember(draft).landing();
-    return landing != null && !Objects.equals(branch, repository.readChangeset(landing.changeset()).findBranch());
+    return landing != null
+        && !Objects.equals(branch, repository.readChangeset(landing.changeset()).findBranch());
   }
 
   private AppliedChange applyDraft(PendingDraft pending) {

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 public enum ErrorReason {
   /** A draining node has rejected a request that it had not begun. */
   SHUTTING_DOWN,
+  /** A cache cannot enforce the policy until its upstream has confirmed it. */
+  NO_POLICY,
   /** Another operation or an election has followed the version that the request expected. */
   STALE_VERSION,
   /** A rebase leaves no draft, because its {@code onto} has every edit of the stack. */

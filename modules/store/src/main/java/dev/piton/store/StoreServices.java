@@ -1,5 +1,6 @@
 package dev.piton.store;
 
+import dev.piton.api.MergeSources;
 import dev.piton.api.Caller;
 import dev.piton.api.ClusterVersion;
 import dev.piton.api.Deadline;
@@ -32,6 +33,10 @@ final class StoreServices {
       return registry.handleCall(caller, call);
     }
     caller.checkCanWrite();
+    if (call.name().equals(MergeSources.RECORD.name()) && isBeforeVersion8()) {
+      // A conflict is reported without its record until every store can apply that.
+      return MergeSources.RECORD.responseCodec().encode(true);
+    }
     // An earlier leader has no services.
     logClient.requireClusterVersion(
         ClusterVersion.V7, "method=" + PitonException.quoteValue(call.name()));
@@ -39,5 +44,12 @@ final class StoreServices {
         () -> registry.handleCall(caller, call),
         leader -> leader.callService(caller, call),
         Deadline.after(LogClient.COMMIT_TIMEOUT));
+  }
+
+  private boolean isBeforeVersion8() {
+    if (logClient.getClusterVersion() < ClusterVersion.V8) {
+      logClient.awaitReadIndex();
+    }
+    return logClient.getClusterVersion() < ClusterVersion.V8;
   }
 }

@@ -1,5 +1,7 @@
 package dev.piton.store;
 
+import dev.piton.model.RepositoryPath;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static dev.piton.api.FileEdit.writeText;
 import static dev.piton.store.Lands.assertFailsWith;
 import static dev.piton.store.Lands.createChange;
@@ -226,5 +228,14 @@ class AttributionTest extends ClusterTestBase {
     ChangesetId tip = landOnTip(store, writeText("rules", OLD_RULES));
 
     assertThat(landAndListEditors(rebaseDraft(PROPOSER, resolved, tip))).containsExactly("other");
+  }
+
+  @Test
+  void rebaseWhoseEditFollowsTheRenameOfADraftNamesItsSubject() {
+    ChangesetId draft = store.createDraft(PROPOSER, createChange(base, NEW_RULE));
+    FileEdit copy = new FileEdit.Write(RepositoryPath.of("moved"), new FileEdit.Inline(OLD_RULES.getBytes(UTF_8)), null, RepositoryPath.of("rules"));
+    ChangesetId renaming = store.createDraft(OTHER, createChange(base, FileEdit.deleteFile("rules"), copy));
+
+    assertThat(landAndListEditors(rebaseDraft(OTHER, draft, renaming))).containsExactly("other");
   }
 }

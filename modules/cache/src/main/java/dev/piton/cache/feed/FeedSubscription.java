@@ -5,6 +5,8 @@ import dev.piton.api.FeedSource;
 import dev.piton.api.Tip;
 import dev.piton.cache.tip.TipTracker;
 import dev.piton.cache.upstream.Upstream;
+import dev.piton.model.ErrorReason;
+import dev.piton.model.PitonException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import org.slf4j.Logger;
@@ -76,7 +78,10 @@ public final class FeedSubscription implements Runnable {
       source.streamFeed(position.sequence(), this::acceptEvent);
     } catch (RuntimeException e) {
       applier.recordDisconnection(this);
-      if (++failureCount == WARNING_FAILURE_COUNT && !tips.hasFeed()) {
+      // Every new upstream cache begins without a policy, and warns itself if its own feed fails.
+      boolean isStarting =
+          e instanceof PitonException error && error.getReason() == ErrorReason.NO_POLICY;
+      if (++failureCount == WARNING_FAILURE_COUNT && !tips.hasFeed() && !isStarting) {
         LOGGER.warn("the feed stopped and will reconnect: {}", e.toString());
       } else {
         LOGGER.debug("a feed subscription ended after failure_count={}", failureCount, e);

@@ -1,5 +1,6 @@
 package dev.piton.server.http;
 
+import dev.piton.model.ErrorReason;
 import dev.piton.api.Caller;
 import dev.piton.api.Policy;
 import dev.piton.api.Scope;
@@ -105,7 +106,7 @@ public final class Authenticator {
   private void checkNoRefusal(Credentials credentials) {
     Optional<String> reason = refusal.get();
     if (reason.isPresent() && !credentials.isDiagnostic()) {
-      throw PitonException.unavailable(reason.get());
+      throw new PitonException(ErrorCode.UNAVAILABLE, ErrorReason.NO_POLICY, reason.get(), null);
     }
   }
 

@@ -297,7 +297,7 @@ class MountFaultsTest {
     assertThat(job.runScript("cd 'my src/revoked'; printf ' new' >created; cat edited created"))
         .isEqualTo("old edit new");
     job.runScript(
-        "cd 'my src'; touch revoked/ignored.o; piton status; piton land -m Edit --author 'Job <job@example.com>' revoked/edited");
+        "cd 'my src'; rm revoked/copied; touch revoked/ignored.o; piton status; piton land -m Edit --author 'Job <job@example.com>' revoked/edited");
     assertThat(cluster.createCommand("cat", "revoked/edited").runSuccessfully().getStdout())
         .isEqualTo("old edit");
   }
