@@ -7,6 +7,7 @@ import dev.piton.api.Blobs;
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
 import dev.piton.api.ChangeRecord;
+import dev.piton.api.DraftStatus;
 import dev.piton.api.DraftUpdate;
 import dev.piton.api.FileEdit;
 import dev.piton.api.Lineage;
