@@ -1,9 +1,9 @@
 package dev.piton.store;
 
-import dev.piton.api.MergeSources;
 import dev.piton.api.Caller;
 import dev.piton.api.ClusterVersion;
 import dev.piton.api.Deadline;
+import dev.piton.api.MergeSources;
 import dev.piton.api.ServiceCall;
 import dev.piton.api.ServiceRegistry;
 import dev.piton.model.PitonException;

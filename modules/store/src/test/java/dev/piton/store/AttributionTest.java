@@ -1,12 +1,11 @@
 package dev.piton.store;
 
-import dev.piton.model.RepositoryPath;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static dev.piton.api.FileEdit.writeText;
 import static dev.piton.store.Lands.assertFailsWith;
 import static dev.piton.store.Lands.createChange;
 import static dev.piton.store.Lands.landDraft;
 import static dev.piton.store.Lands.landOnTip;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,6 +21,7 @@ import dev.piton.merge.DraftRewriter;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
+import dev.piton.model.RepositoryPath;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -233,8 +233,14 @@ class AttributionTest extends ClusterTestBase {
   @Test
   void rebaseWhoseEditFollowsTheRenameOfADraftNamesItsSubject() {
     ChangesetId draft = store.createDraft(PROPOSER, createChange(base, NEW_RULE));
-    FileEdit copy = new FileEdit.Write(RepositoryPath.of("moved"), new FileEdit.Inline(OLD_RULES.getBytes(UTF_8)), null, RepositoryPath.of("rules"));
-    ChangesetId renaming = store.createDraft(OTHER, createChange(base, FileEdit.deleteFile("rules"), copy));
+    FileEdit copy =
+        new FileEdit.Write(
+            RepositoryPath.of("moved"),
+            new FileEdit.Inline(OLD_RULES.getBytes(UTF_8)),
+            null,
+            RepositoryPath.of("rules"));
+    ChangesetId renaming =
+        store.createDraft(OTHER, createChange(base, FileEdit.deleteFile("rules"), copy));
 
     assertThat(landAndListEditors(rebaseDraft(OTHER, draft, renaming))).containsExactly("other");
   }

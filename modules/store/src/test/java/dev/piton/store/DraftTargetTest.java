@@ -111,7 +111,8 @@ class DraftTargetTest extends ClusterTestBase {
   @Test
   void draftThatLandedOnABranchIsNotItsOwnRebaseOntoMain() {
     landOnBranch(draft, BRANCH);
-    assertThat(landDraft(store, rebaseOnto(ALICE, draft, null))).isInstanceOf(LandResult.Landed.class);
+    assertThat(landDraft(store, rebaseOnto(ALICE, draft, null)))
+        .isInstanceOf(LandResult.Landed.class);
   }
 
   @Test

@@ -1,11 +1,11 @@
 package dev.piton.server.http;
 
-import dev.piton.model.ErrorReason;
 import dev.piton.api.Caller;
 import dev.piton.api.Policy;
 import dev.piton.api.Scope;
 import dev.piton.client.protocol.Headers;
 import dev.piton.model.ErrorCode;
+import dev.piton.model.ErrorReason;
 import dev.piton.model.PitonException;
 import dev.piton.security.NodeIdentity;
 import dev.piton.security.TimeBounds;
