@@ -95,6 +95,9 @@ public record Deployment(List<NodeUpdate> nodes, List<String> removedNodes, Stri
               : NodeProvisioner.DEFAULT_RENEWAL_WINDOW;
       ClusterAuthority authority = loadAuthority(directory);
       authority.checkNoKeyIsRevoked();
+      if (authority.findHistory().isPresent()) {
+        checkRaftPorts(topologyFile, file.topology(), directory);
+      }
       authority.repairCaCertificate();
       NodeProvisioner provisioner = new NodeProvisioner(authority, renewalWindow);
       DeploymentBaseline baseline = DeploymentBaseline.loadOrCreate(directory);
@@ -119,6 +122,32 @@ public record Deployment(List<NodeUpdate> nodes, List<String> removedNodes, Stri
       reporter.accept(deployment);
       DeploymentBaseline.deleteFile(directory);
       return deployment;
+    }
+  }
+
+  /** A restarted store would dial ports on which its peers do not listen yet, and stay unready. */
+  private static void checkRaftPorts(Path topologyFile, Topology topology, Path directory) {
+    List<NodeSpec> stores =
+        topology.nodes().stream().filter(node -> node.role() == Role.STORE).toList();
+    List<String> changedNames =
+        stores.stream()
+            .filter(store -> hasNewRaftPort(store, NodeDirectory.of(directory, store.name())))
+            .map(NodeSpec::name)
+            .toList();
+    if (changedNames.size() > 1 && 2 * changedNames.size() >= stores.size()) {
+      throw new ConfigException(
+          topologyFile,
+          "changes raft_port of stores=%s at once, which no rolling restart can apply. Change one store in each run"
+              .formatted(changedNames));
+    }
+  }
+
+  private static boolean hasNewRaftPort(NodeSpec store, NodeDirectory directory) {
+    try {
+      NodeConfig.Raft raft = NodeConfigFile.read(directory.getConfigFile()).raft();
+      return raft != null && raft.listen().port() != store.getRaftAddress().port();
+    } catch (ConfigException _) {
+      return false; // The store is new, or the deployment replaces its damaged file.
     }
   }
 

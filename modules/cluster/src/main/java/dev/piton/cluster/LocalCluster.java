@@ -1,5 +1,6 @@
 package dev.piton.cluster;
 
+import tools.jackson.databind.JsonNode;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Scope;
@@ -262,13 +263,34 @@ public final class LocalCluster {
           }
         }
       }
+      String token = ClusterFile.read(directory).token();
       HistoryInitializer initializer = new HistoryInitializer(getAuthority(), getInventory());
       NodeProcesses.waitUntilReady(
-          getNodes(), () -> initializer.runStep().isPresent(), READY_TIMEOUT, progress);
+          getNodes(), () -> initializer.runStep().isPresent(), node -> NodeProbe.isHealthy(node) || isRemovedStore(node, token), READY_TIMEOUT, progress);
     } catch (IOException | InterruptedException | RuntimeException e) {
       NodeProcesses.killNodes(startedNodes);
       throw e;
     }
+  }
+
+  /** A store that the leader does not count as a voter never becomes ready. */
+  private boolean isRemovedStore(LocalNode node, String token) {
+    if (node.role() != Role.STORE) {
+      return false;
+    }
+    List<JsonNode> leaders = new ArrayList<>();
+    for (LocalNode other : getNodes()) {
+      try {
+        if (other.role() == Role.STORE && !other.name().equals(node.name())) {
+          leaders.add(NodeProbe.readStatus(other.url(), token, null).status());
+        }
+      } catch (IOException _) {
+        // It is still starting.
+      }
+    }
+    leaders.removeIf(status -> !status.path("leader").asBoolean(false));
+    return !leaders.isEmpty()
+        && !MembershipProblems.findVoters(List.of(node.name()), leaders).contains(node.name());
   }
 
   /** Returns whether {@link #stop} has run, and every data directory has been emptied since. */
@@ -307,7 +329,7 @@ public final class LocalCluster {
 
   public void waitUntilReady(String name, Duration timeout)
       throws IOException, InterruptedException {
-    NodeProcesses.waitUntilReady(List.of(getNode(name)), () -> true, timeout, _ -> {});
+    NodeProcesses.waitUntilReady(List.of(getNode(name)), () -> true, NodeProbe::isHealthy, timeout, _ -> {});
   }
 
   /** Sends SIGTERM and returns once the node has exited. */

@@ -1,5 +1,6 @@
 package dev.piton.cluster;
 
+import java.util.function.Predicate;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -26,7 +27,7 @@ final class NodeProcesses {
 
   /** Fails as soon as a node exits, quoting the end of its log. */
   static void waitUntilReady(
-      List<LocalNode> nodes, Preparation preparation, Duration timeout, Consumer<String> progress)
+      List<LocalNode> nodes, Preparation preparation, Predicate<LocalNode> isReady, Duration timeout, Consumer<String> progress)
       throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     List<LocalNode> pendingNodes = new ArrayList<>(nodes);
@@ -36,7 +37,7 @@ final class NodeProcesses {
       // A node is ready only after the upstream, so polling stops at the first that is not.
       while (isPrepared
           && !pendingNodes.isEmpty()
-          && NodeProbe.isHealthy(pendingNodes.getFirst())) {
+          && isReady.test(pendingNodes.getFirst())) {
         pendingNodes.removeFirst();
       }
       for (LocalNode node : nodes) {

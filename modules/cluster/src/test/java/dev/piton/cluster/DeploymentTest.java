@@ -1,5 +1,7 @@
 package dev.piton.cluster;
 
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -301,6 +303,29 @@ class DeploymentTest {
     Path file = Files.writeString(directory.resolve("topology.toml"), text);
     Deployment.checkLayout(file, directory.resolve("output"));
     return Deployment.write(file, directory.resolve("output"), false, _ -> {});
+  }
+
+  private Deployment deployRaftPorts(int... ports) throws IOException {
+    return deployNodes(
+        IntStream.range(0, ports.length)
+            .mapToObj(index ->
+                "{ name = \"s%d\", role = \"store\", address = \"10.0.0.%d\", raft_port = %d },\n"
+                    .formatted(index, index + 1, ports[index]))
+            .collect(Collectors.joining()),
+        false);
+  }
+
+  @Test
+  void refusesNewRaftPortsForSeveralStoresOfAStartedCluster() throws IOException {
+    deployRaftPorts(9000, 9000, 9000);
+    deployRaftPorts(9001, 9001, 9001);
+    ClusterAuthority.open(directory.resolve("output")).writeHistory("1".repeat(32));
+
+    assertThatThrownBy(() -> deployRaftPorts(9002, 9002, 9001))
+        .hasMessageContaining("raft_port of stores=[s0, s1]");
+
+    deployRaftPorts(9002, 9001, 9001);
+    assertThat(readConfig("s0").getRaft().listen().port()).isEqualTo(9002);
   }
 
   private Deployment deployRegions(String regions) throws IOException {
