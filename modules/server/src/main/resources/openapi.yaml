@@ -1221,6 +1221,7 @@ components:
           type: array
           description: 'What an operator should act on, apart from the other fields.'
           items: {type: string}
+        isolated: {type: boolean, description: Whether every upstream node of a cache is down or itself isolated.}
         configured_epoch: {type: string, description: The epoch in the node's configuration.}
         history: {type: [string, 'null'], description: The id of the history that the node holds.}
         ready: {type: boolean}

@@ -101,6 +101,7 @@ public record ClusterStatus(
       observations = probes.stream().map(CompletableFuture::join).toList();
     }
     compareHistories(observations);
+    reportIsolatedCaches(observations);
     List<NodeStatus> nodes =
         new ArrayList<>(observations.stream().map(Observation::toStatus).toList());
     nodes.addAll(
@@ -138,6 +139,18 @@ public record ClusterStatus(
             .max(Integer::compare)
             .orElse(null);
     return new ClusterStatus(nodes, clusterVersion, problems, layout);
+  }
+
+  /** Without a leader, every cache would repeat that one problem. */
+  private static void reportIsolatedCaches(List<Observation> observations) {
+    if (observations.stream().anyMatch(node -> node.isLeader)) {
+      for (Observation node : observations) {
+        if (node.status != null && node.status.path("isolated").asBoolean(false)) {
+          node.problems.add(
+              "it reaches no store through its upstream nodes, so reads of main and lands fail; check them, and copy its directory if the topology has changed");
+        }
+      }
+    }
   }
 
   /** The {@code history} of an empty node is null. */

@@ -71,6 +71,7 @@ public final class NodeEndpoints {
             .put("policy_version", policy.get().version())
             .putPOJO("joined_hosts", joinedHosts.get())
             .putPOJO("problems", NodeProblems.listProblems(registry))
+            .put("isolated", NodeProblems.isIsolated(registry))
             .put("release", NodeStatus.RELEASE)
             .put("configured_epoch", current.epoch())
             .put("history", historyId.isNone() ? null : historyId.toString()));

@@ -15,10 +15,6 @@ final class NodeProblems {
   private static final List<Rule> RULES =
       List.of(
           new Rule(
-              "upstream.isolated",
-              0,
-              "it reaches no store through its upstream nodes, so reads of main and lands fail; check them, and copy its directory if the topology has changed"),
-          new Rule(
               "rejected.host.subjects",
               0,
               "it rejects the expired or revoked tokens of joined hosts, for subject_count=%.0f; see its log"),
@@ -40,12 +36,21 @@ final class NodeProblems {
   static List<String> listProblems(MeterRegistry registry) {
     List<String> problems = new ArrayList<>();
     for (Rule rule : RULES) {
-      Gauge gauge = registry.find("piton." + rule.gaugeName()).gauge();
-      double value = gauge == null ? 0 : gauge.value();
+      double value = readGauge(registry, rule.gaugeName());
       if (value > rule.threshold()) {
         problems.add(rule.message().formatted(value));
       }
     }
     return problems;
+  }
+
+  /** It is this node's problem only while the stores have a leader, which it cannot know. */
+  static boolean isIsolated(MeterRegistry registry) {
+    return readGauge(registry, "upstream.isolated") > 0;
+  }
+
+  private static double readGauge(MeterRegistry registry, String name) {
+    Gauge gauge = registry.find("piton." + name).gauge();
+    return gauge == null ? 0 : gauge.value();
   }
 }
