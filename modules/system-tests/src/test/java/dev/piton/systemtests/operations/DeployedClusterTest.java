@@ -1,5 +1,6 @@
 package dev.piton.systemtests.operations;
 
+import java.io.UncheckedIOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.cluster.ClusterShape;
@@ -157,6 +158,16 @@ class DeployedClusterTest {
     nodes.add(store);
     Polling.waitUntil(
         "the gate's warning", () -> store.readStderr().contains("run `piton cluster init DIR`. O"));
+    // The gate starts before the HTTP server.
+    Polling.waitUntil(
+        "the store's port",
+        () -> {
+          try {
+            return api.sendRequest("GET", "/healthz", new byte[0]).statusCode() > 0;
+          } catch (UncheckedIOException _) {
+            return false;
+          }
+        });
     for (String target : List.of("/healthz", "/v1/main")) {
       assertThat(api.sendRequest("GET", target, new byte[0]).statusCode()).isEqualTo(503);
     }
