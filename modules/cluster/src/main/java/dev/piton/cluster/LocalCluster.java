@@ -1,6 +1,5 @@
 package dev.piton.cluster;
 
-import tools.jackson.databind.JsonNode;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Scope;
@@ -26,6 +25,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /**
  * A cluster whose nodes are detached processes on this machine's loopback interface.
@@ -266,7 +266,11 @@ public final class LocalCluster {
       String token = ClusterFile.read(directory).token();
       HistoryInitializer initializer = new HistoryInitializer(getAuthority(), getInventory());
       NodeProcesses.waitUntilReady(
-          getNodes(), () -> initializer.runStep().isPresent(), node -> NodeProbe.isHealthy(node) || isRemovedStore(node, token), READY_TIMEOUT, progress);
+          getNodes(),
+          () -> initializer.runStep().isPresent(),
+          node -> NodeProbe.isHealthy(node) || isRemovedStore(node, token),
+          READY_TIMEOUT,
+          progress);
     } catch (IOException | InterruptedException | RuntimeException e) {
       NodeProcesses.killNodes(startedNodes);
       throw e;
@@ -329,7 +333,8 @@ public final class LocalCluster {
 
   public void waitUntilReady(String name, Duration timeout)
       throws IOException, InterruptedException {
-    NodeProcesses.waitUntilReady(List.of(getNode(name)), () -> true, NodeProbe::isHealthy, timeout, _ -> {});
+    NodeProcesses.waitUntilReady(
+        List.of(getNode(name)), () -> true, NodeProbe::isHealthy, timeout, _ -> {});
   }
 
   /** Sends SIGTERM and returns once the node has exited. */

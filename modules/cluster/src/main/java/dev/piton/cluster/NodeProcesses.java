@@ -1,6 +1,5 @@
 package dev.piton.cluster;
 
-import java.util.function.Predicate;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -9,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Waits for node processes to become ready or to exit. */
 final class NodeProcesses {
@@ -27,7 +27,11 @@ final class NodeProcesses {
 
   /** Fails as soon as a node exits, quoting the end of its log. */
   static void waitUntilReady(
-      List<LocalNode> nodes, Preparation preparation, Predicate<LocalNode> isReady, Duration timeout, Consumer<String> progress)
+      List<LocalNode> nodes,
+      Preparation preparation,
+      Predicate<LocalNode> isReady,
+      Duration timeout,
+      Consumer<String> progress)
       throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     List<LocalNode> pendingNodes = new ArrayList<>(nodes);
@@ -35,9 +39,7 @@ final class NodeProcesses {
     while (true) {
       isPrepared = isPrepared || preparation.runStep();
       // A node is ready only after the upstream, so polling stops at the first that is not.
-      while (isPrepared
-          && !pendingNodes.isEmpty()
-          && isReady.test(pendingNodes.getFirst())) {
+      while (isPrepared && !pendingNodes.isEmpty() && isReady.test(pendingNodes.getFirst())) {
         pendingNodes.removeFirst();
       }
       for (LocalNode node : nodes) {
