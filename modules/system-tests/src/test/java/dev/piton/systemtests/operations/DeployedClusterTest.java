@@ -1,6 +1,5 @@
 package dev.piton.systemtests.operations;
 
-import java.io.UncheckedIOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.cluster.ClusterShape;
@@ -17,6 +16,7 @@ import dev.piton.systemtests.harness.RunningCommand;
 import dev.piton.systemtests.harness.ScratchDirectory;
 import dev.piton.systemtests.harness.TestCommand;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;

@@ -1,12 +1,14 @@
 package dev.piton.systemtests.operations;
 
-import dev.piton.systemtests.harness.TestCluster;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.piton.systemtests.harness.Polling;
+import dev.piton.systemtests.harness.TestCluster;
+import dev.piton.systemtests.harness.TestNode;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import dev.piton.systemtests.harness.TestNode;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class RemovedLocalStoreTest {
   @Test
   void clusterStartsAgainAndNamesTheStore() {
