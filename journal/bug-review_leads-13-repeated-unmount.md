@@ -1,4 +1,4 @@
-# review_leads-13. A repeated `unmount` fails
+# review_leads-13, ffiles-4. A repeated `unmount` fails
 
 **Found by.** An independent tester who followed other testers' leads (a model).
 
@@ -6,10 +6,10 @@
 
 **Cause.** The repetition found no mount.
 
-**Fix.** The `unmount` of an empty directory succeeds.
+**Fix.** The `unmount` of an empty directory succeeds. It first brings back a mount from before a reboot, and treats that as any other: the first fix did not, so `--clean` discarded nothing, as an independent tester of the fix (a model) found (ffiles-4).
 
 **Rejected.** A note in the launcher covers its own repetition, but not the retry of exit code 4.
 
-**Cost.** None.
+**Cost.** That case mounts and unmounts the empty changeset.
 
-**Test.** `MountRebootTest.resumedMountThatWasNotReportedIsSavedAgain`.
+**Test.** `MountRebootTest.resumedMountThatWasNotReportedIsSavedAgain` and `unmountAfterARebootRefusesOrDiscardsTheSavedEdits`.

@@ -1,5 +1,8 @@
 package dev.piton.workspace;
 
+import java.util.ArrayList;
+import java.util.function.Predicate;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Change;
@@ -279,6 +282,7 @@ public final class Workspace implements AutoCloseable {
       state = recoverState(locked);
     }
     PathMarks.FORCED.removePaths(locked, selection::contains);
+PathMarks.ADDED.removePaths(locked, selection::contains);
     marks.removeReviewMarks(selection::contains);
     if (state.unresolvedPaths().stream().anyMatch(selection::contains)) {
       writeState(state.withoutUnresolvedPaths(selection::contains));
@@ -341,12 +345,16 @@ public final class Workspace implements AutoCloseable {
   public UpdateResult moveBase(UpdateRequest request, UnaryOperator<WorkspaceState> finishState) {
     marks.followMovedMarks(request.isCommitted());
     List<RepositoryPath> exposedPaths = PathMarks.EXPOSED.readPaths(locked);
-    UpdateResult result =
-        Updater.updateWorkspace(locked, state, getRepository(), request, finishState);
+    List<RepositoryPath> newFiles = new ArrayList<>();
+    UpdateResult result = Updater.updateWorkspace(locked, state, getRepository(), request, finishState, newFiles::addAll);
     state = recoverState(locked);
     try (LocalFiles files = openLocalFiles()) {
-      PathMarks.FORCED.removePaths(locked, request.isCommitted().or(path -> !files.hasFile(path)));
+      Predicate<RepositoryPath> isNoNewFile = request.isCommitted().or(path -> !files.hasFile(path));
+      PathMarks.FORCED.removePaths(locked, isNoNewFile);
+      PathMarks.ADDED.removePaths(locked, isNoNewFile);
+      newFiles.removeIf(isNoNewFile);
     }
+    marks.reviewNewFiles(newFiles);
     marks.removeReviewMarks(request.isCommitted());
     marks.reviewExposedPaths(exposedPaths);
     return result;

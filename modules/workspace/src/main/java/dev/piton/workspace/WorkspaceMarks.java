@@ -33,6 +33,7 @@ public final class WorkspaceMarks {
   private final LockedWorkspace locked;
   private final Supplier<Repository> repository;
   private List<RepositoryPath> newlyExposedPaths = List.of();
+private List<RepositoryPath> newlyIgnoredPaths = List.of();
 
   WorkspaceMarks(Workspace workspace, LockedWorkspace locked) {
     this.workspace = workspace;
@@ -74,6 +75,7 @@ public final class WorkspaceMarks {
     try (LocalFiles files = workspace.openLocalFiles()) {
       PathMarks.FORCED.removePaths(
           locked, path -> !unresolvedPaths.contains(path) && !files.hasFile(path));
+      PathMarks.ADDED.removePaths(locked, path -> !files.hasFile(path));
     } catch (SystemCallException _) {
       // On a read-only or full file system, the next command removes them.
     }
@@ -129,6 +131,23 @@ public final class WorkspaceMarks {
    */
   public List<RepositoryPath> getNewlyExposedPaths() {
     return newlyExposedPaths;
+  }
+
+  /** Follows a new base, before which {@code paths} were new files. Its outcome stands in any case. */
+  void reviewNewFiles(List<RepositoryPath> paths) {
+    try {
+      PathSelection skipped =
+          PathSelection.of(
+              paths.isEmpty() ? List.of() : WorkspaceScanner.scanChanges(locked, workspace.getState(), repository).skippedPaths());
+      newlyIgnoredPaths = paths.stream().filter(skipped::contains).toList();
+    } catch (PitonException | SystemCallException | WorkspaceException _) {
+      newlyIgnoredPaths = List.of();
+    }
+  }
+
+  /** Returns the new files that the rules of a base which this instance moved to now ignore. */
+  public List<RepositoryPath> getNewlyIgnoredPaths() {
+    return newlyIgnoredPaths;
   }
 
   /** Precedes a new base. An update must not fail for what would stop only a commit. */
@@ -198,6 +217,9 @@ public final class WorkspaceMarks {
         PathMarks.EXPOSED.removePaths(
             locked, path -> selection.contains(path) && !files.hasFile(path));
       }
+    } else {
+      PathMarks.ADDED.addPaths(
+          locked, WorkspaceScanner.scanChanges(locked, workspace.getState(), repository, paths, List.of()).listNewFiles());
     }
   }
 }

@@ -1,5 +1,8 @@
 package dev.piton.workspace;
 
+import dev.piton.model.RepositoryPath;
+import dev.piton.workspace.update.UpdateRequest;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -303,5 +306,27 @@ class ChangedIgnoreRulesTest extends WorkspaceFixture {
     checkOutKeepingIgnored(false);
 
     assertThat(readFiles()).containsEntry(trackedPath, "file:tracked").containsKey("build/kept");
+  }
+
+  @Test
+  void newRuleKeepsAnAddedFileAndNamesAnyOther() throws IOException {
+    checkOut(Map.of(".gitignore", "file:*.o", "app/main", "file:"), "app");
+    writeFile("app/added.csv", "added");
+    writeFile("app/other.csv", "other");
+    writeFile("app/notes", "notes");
+    runCommand(workspace -> {
+      workspace.getMarks().addPaths(toPaths("app/added.csv"), false);
+      return true;
+    });
+    repository.replaceFiles(Map.of(".gitignore", "file:*.csv", "app/main", "file:"));
+
+    List<RepositoryPath> ignoredPaths =
+        runCommand(workspace -> {
+          workspace.update(UpdateRequest.of(Revision.main(), false));
+          return workspace.getMarks().getNewlyIgnoredPaths();
+        });
+
+    assertThat(ignoredPaths).isEqualTo(toPaths("app/other.csv"));
+    assertThat(listChanges()).containsExactly("A app/added.csv", "A app/notes");
   }
 }

@@ -1,5 +1,8 @@
 package dev.piton.cli.dispatch;
 
+import java.util.ArrayList;
+import java.util.Set;
+
 import dev.piton.api.Revision;
 import dev.piton.cli.framework.PathArguments;
 import dev.piton.cli.framework.Subcommand;
@@ -48,6 +51,9 @@ final class CommandParser {
     boolean isVersionRequested;
   }
 
+  /** The options whose value is a pattern, in which any character can be first. */
+  private static final Set<String> SEARCH_OPTIONS = Set.of("-e", "-S", "-G");
+
   private static final Pattern COUNT_OPTION = Pattern.compile("-[0-9]+");
 
   private final CommandLine commandLine = new CommandLine(new RootCommand());
@@ -90,7 +96,7 @@ final class CommandParser {
     this.revisionParser = revisionParser;
     ParseResult result;
     try {
-      result = commandLine.parseArgs(expandCounts(arguments));
+      result = commandLine.parseArgs(expandCounts(attachSearchValues(arguments)));
     } finally {
       this.revisionParser = Revision::parse; // An idle parser must not keep an invocation.
     }
@@ -106,6 +112,44 @@ final class CommandParser {
       throw new ParameterException(selected, "Missing command");
     }
     return selected;
+  }
+
+  /**
+   * Adds a separator before an attached pattern, since picocli would drop its leading {@code =}.
+   * Rejects {@code -h} beside a pattern of grep, where it is another option in Git, and exit code 0
+   * means a match.
+   */
+  private List<String> attachSearchValues(List<String> arguments) {
+    CommandLine command = arguments.isEmpty() ? null : commandLine.getSubcommands().get(arguments.getFirst());
+    if (command == null) {
+      return arguments;
+    }
+    Map<String, OptionSpec> options = command.getCommandSpec().optionsMap();
+    List<String> result = new ArrayList<>(arguments);
+    for (int index = 1; index < result.size() && !result.get(index).equals("--"); index++) {
+      String argument = result.get(index);
+      if (argument.startsWith("--")) {
+        index += options.containsKey(argument) ? options.get(argument).arity().min() : 0;
+        continue;
+      }
+      for (int end = 2; argument.startsWith("-") && end <= argument.length(); end++) {
+        String name = "-" + argument.charAt(end - 1);
+        OptionSpec option = options.get(name);
+        if (name.equals("-h") && arguments.getFirst().equals("grep") && arguments.size() > 2) {
+          throw new ParameterException(command, "Unknown option: '-h'. --help prints the help");
+        } else if (option == null) {
+          break;
+        } else if (option.arity().min() > 0) {
+          if (end == argument.length()) {
+            index++;
+          } else if (SEARCH_OPTIONS.contains(name) && argument.charAt(end) == '=') {
+            result.set(index, argument.substring(0, end) + "=" + argument.substring(end));
+          }
+          break;
+        }
+      }
+    }
+    return result;
   }
 
   /**

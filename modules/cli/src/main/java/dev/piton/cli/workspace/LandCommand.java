@@ -118,7 +118,8 @@ public final class LandCommand implements Subcommand {
                 Workspaces.reportNewFiles(invocation, workspace);
               });
           Workspaces.warnOfExposedFiles(invocation, workspace.getMarks().getNewlyExposedPaths());
-          Workspaces.warnOfSavedFiles(invocation, workspace);
+          Workspaces.warnOfIgnoredFiles(invocation, workspace);
+Workspaces.warnOfSavedFiles(invocation, workspace);
         });
   }
 

@@ -217,10 +217,19 @@ public final class Workspaces {
               path -> invocation.getStdout().printLine("conflict " + TerminalText.quotePath(path)));
     }
     warnOfExposedFiles(invocation, workspace.getMarks().getNewlyExposedPaths());
+    warnOfIgnoredFiles(invocation, workspace);
     warnOfSavedFiles(invocation, workspace);
     if (!result.conflictPaths().isEmpty()) {
       throw new CommandException(
           ExitCode.CONFLICT, "review the conflicting files, then commit or land with --resolved");
+    }
+  }
+
+  static void warnOfIgnoredFiles(Invocation invocation, Workspace workspace) {
+    List<RepositoryPath> paths = workspace.getMarks().getNewlyIgnoredPaths();
+    if (!paths.isEmpty()) {
+      invocation.printWarning(
+          "new files that the new base ignores are left out of commits: " + WorkspaceException.describePaths(paths) + "; piton add --force PATH includes one");
     }
   }
 

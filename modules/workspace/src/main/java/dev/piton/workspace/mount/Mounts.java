@@ -45,9 +45,7 @@ public final class Mounts {
     Map<RepositoryPath, TreeValue> expectedValues = new LinkedHashMap<>();
     expectedPaths.forEach(path -> expectedValues.put(path, trees.requireValue(id, path)));
     Base base = Base.of(id, changeset, revision);
-    byte[] state =
-        WorkspaceState.of(base, List.of(RepositoryPath.ROOT), WorkspaceState.createGeneration())
-            .encode();
+    byte[] state = encodeState(base);
     String name = getName(target);
     try (Directory parent = target.createParent()) {
       if (!target.wasAbsent() && isUnreportedMount(parent, name)) {
@@ -147,12 +145,23 @@ public final class Mounts {
    */
   public static void unmountDirectory(
       Repository repository, CheckoutTarget target, boolean discardsLocalData, Mounter mounter) {
-    try (Directory parent = target.findParent();
-        LockedWorkspace workspace =
-            isEmptyDirectory(parent, getName(target)) ? null : lockMount(parent, target)) {
-      if (workspace == null) {
+    try (Directory parent = target.findParent()) {
+      if (parent == null || !isEmptyDirectory(parent, getName(target))) {
+        removeMount(repository, parent, target, discardsLocalData, mounter);
         return;
       }
+      // Only a request to mount brings back what the directory held before a reboot.
+      byte[] state = encodeState(new Base(Changeset.GENESIS_ID, 0L));
+      while (!attachMount(parent, target, () -> mounter.attachMount(Changeset.GENESIS, Map.of(), state))) {
+        removeMount(repository, parent, target, discardsLocalData, mounter);
+      }
+      removeMount(repository, parent, target, true, mounter);
+    }
+  }
+
+  private static void removeMount(
+      Repository repository, @Nullable Directory parent, CheckoutTarget target, boolean discardsLocalData, Mounter mounter) {
+    try (LockedWorkspace workspace = lockMount(parent, target)) {
       String localData = discardsLocalData ? null : LocalData.findLocalData(workspace, repository);
       if (localData != null) {
         throw new WorkspaceException(
@@ -162,9 +171,13 @@ public final class Mounts {
     }
   }
 
-  /** A mount's metadata is tested first, since its listing may need the server. */
-  private static boolean isEmptyDirectory(@Nullable Directory parent, String name) {
-    try (Directory directory = parent == null ? null : parent.findDirectory(name)) {
+  private static byte[] encodeState(Base base) {
+    return WorkspaceState.of(base, List.of(RepositoryPath.ROOT), WorkspaceState.createGeneration()).encode();
+  }
+
+/** A mount's metadata is tested first, since its listing may need the server. */
+  private static boolean isEmptyDirectory(Directory parent, String name) {
+try (Directory directory = parent.findDirectory(name)) {
       return directory != null
           && directory.findStatus(Layout.METADATA) == null
           && directory.listNames().isEmpty();

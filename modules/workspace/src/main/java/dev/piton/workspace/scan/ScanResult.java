@@ -28,6 +28,10 @@ public record ScanResult(
     List<RepositoryPath> skippedPaths,
     List<RepositoryPath> gitParents,
     List<RepositoryPath> emptyDirectories) {
+  public List<RepositoryPath> listNewFiles() {
+    return changes.stream().filter(change -> change.base() == null).map(LocalChange::path).toList();
+  }
+
   public ScanResult withChanges(List<LocalChange> newChanges) {
     return new ScanResult(
         newChanges,

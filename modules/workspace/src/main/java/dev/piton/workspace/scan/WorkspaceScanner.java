@@ -132,21 +132,19 @@ public final class WorkspaceScanner {
       WorkspaceState state,
       Supplier<Repository> repository,
       List<RepositoryPath> paths) {
-    return runScan(workspace, state, repository, paths, paths, true).changes().stream()
-        .filter(change -> change.base() == null)
-        .map(LocalChange::path)
-        .toList();
+    return runScan(workspace, state, repository, paths, paths, true).listNewFiles();
   }
 
   /**
-   * Precedes a change of the ignore rules, so that it turns no ignored file into a local change.
+   * Precedes a change of the ignore rules, so that it turns no ignored file into a local change. Returns the new files.
    */
-  public static void markIgnoredFiles(
+  public static List<RepositoryPath> markIgnoredFiles(
       LockedWorkspace workspace, WorkspaceState state, Supplier<Repository> repository) {
     ScanResult scan =
         runScan(workspace, state, repository, List.of(RepositoryPath.ROOT), List.of(), false);
     PathMarks.EXPOSED.addPaths(workspace, scan.skippedPaths());
     PathMarks.EXPOSED.addPaths(workspace, scan.exposedPaths());
+return scan.listNewFiles();
   }
 
   private static ScanResult runScan(

@@ -19,6 +19,9 @@ public enum PathMarks {
   /** The new files that count as local changes although they are ignored, until committed. */
   FORCED("forced"),
 
+  /** The new files that the user has added without force, which a new base's rules must not hide. */
+  ADDED("added"),
+
   /**
    * The conflicting files that the base lacks, which an ignore rule must not hide. An entry counts
    * only while it is in {@link WorkspaceState#unresolvedPaths}, so it begins and ends with the

@@ -1,5 +1,7 @@
 package dev.piton.workspace.update;
 
+import java.util.function.Consumer;
+
 import dev.piton.api.Repository;
 import dev.piton.api.Revision;
 import dev.piton.merge.PathValues;
@@ -59,14 +61,14 @@ public final class Updater {
 
   /**
    * Throws CONFLICT, having changed nothing, if a local edit does not merge and the request does
-   * not keep conflicts. {@code finishState} completes the state that the update records.
+   * not keep conflicts. {@code finishState} completes the state that the update records. {@code newFileListener} receives the new files if the ignore rules may change.
    */
   public static UpdateResult updateWorkspace(
       LockedWorkspace workspace,
       WorkspaceState state,
       Repository repository,
       UpdateRequest request,
-      UnaryOperator<WorkspaceState> finishState) {
+      UnaryOperator<WorkspaceState> finishState, Consumer<List<RepositoryPath>> newFileListener) {
     ChangesetId target = request.revision().resolveId(repository);
     boolean keepsBranch =
         !(request.revision() instanceof Revision.Main || request.revision().findBranch() != null)
@@ -153,7 +155,10 @@ public final class Updater {
           || Stream.of(plan.outgoing, plan.incoming, plan.merged)
               .flatMap(files -> files.keySet().stream())
               .anyMatch(IgnoreRules::isIgnoreFile)) {
-        WorkspaceScanner.markIgnoredFiles(workspace, state, () -> repository);
+        List<RepositoryPath> newFiles = WorkspaceScanner.markIgnoredFiles(workspace, state, () -> repository);
+        Set<RepositoryPath> addedFiles = Set.copyOf(PathMarks.ADDED.readPaths(workspace));
+        PathMarks.FORCED.addPaths(workspace, newFiles.stream().filter(addedFiles::contains).toList());
+        newFileListener.accept(newFiles);
       }
       Set<RepositoryPath> conflictPaths =
           applyMoves(PathMarks.readConflictPaths(workspace, state), moves);
