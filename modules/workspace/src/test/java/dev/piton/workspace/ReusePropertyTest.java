@@ -21,7 +21,6 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
@@ -93,7 +92,7 @@ class ReusePropertyTest extends WorkspaceFixture {
         new CheckoutRequest(
             getRoot(), List.of(), Revision.main(), true, keepsIgnored, isInPlace, parent);
     Map<String, String> before = readFiles();
-    SortedMap<String, String> expected = computeExpectedFiles(before, keepsIgnored);
+    Map<String, String> expected = computeExpectedFiles(before, keepsIgnored);
     boolean isComplete = false;
     try {
       Checkout.checkOut(repository, request, (_, _, _) -> {}, injectFault(faultKind, faultIndex));
@@ -149,9 +148,9 @@ class ReusePropertyTest extends WorkspaceFixture {
     };
   }
 
-  private SortedMap<String, String> computeExpectedFiles(
+  private Map<String, String> computeExpectedFiles(
       Map<String, String> before, boolean keepsIgnored) {
-    SortedMap<String, String> expected = new TreeMap<>(main);
+    Map<String, String> expected = new TreeMap<>(main);
     before.forEach((path, value) -> {
       List<String> ancestors = listAncestors(path);
       boolean isKept =
