@@ -1,8 +1,5 @@
 package dev.piton.workspace;
 
-import java.util.ArrayList;
-import java.util.function.Predicate;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Change;
@@ -42,6 +39,7 @@ import dev.piton.workspace.update.UpdateResult;
 import dev.piton.workspace.update.Updater;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -49,6 +47,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -282,7 +281,7 @@ public final class Workspace implements AutoCloseable {
       state = recoverState(locked);
     }
     PathMarks.FORCED.removePaths(locked, selection::contains);
-PathMarks.ADDED.removePaths(locked, selection::contains);
+    PathMarks.ADDED.removePaths(locked, selection::contains);
     marks.removeReviewMarks(selection::contains);
     if (state.unresolvedPaths().stream().anyMatch(selection::contains)) {
       writeState(state.withoutUnresolvedPaths(selection::contains));
@@ -346,10 +345,13 @@ PathMarks.ADDED.removePaths(locked, selection::contains);
     marks.followMovedMarks(request.isCommitted());
     List<RepositoryPath> exposedPaths = PathMarks.EXPOSED.readPaths(locked);
     List<RepositoryPath> newFiles = new ArrayList<>();
-    UpdateResult result = Updater.updateWorkspace(locked, state, getRepository(), request, finishState, newFiles::addAll);
+    UpdateResult result =
+        Updater.updateWorkspace(
+            locked, state, getRepository(), request, finishState, newFiles::addAll);
     state = recoverState(locked);
     try (LocalFiles files = openLocalFiles()) {
-      Predicate<RepositoryPath> isNoNewFile = request.isCommitted().or(path -> !files.hasFile(path));
+      Predicate<RepositoryPath> isNoNewFile =
+          request.isCommitted().or(path -> !files.hasFile(path));
       PathMarks.FORCED.removePaths(locked, isNoNewFile);
       PathMarks.ADDED.removePaths(locked, isNoNewFile);
       newFiles.removeIf(isNoNewFile);

@@ -33,7 +33,7 @@ public final class WorkspaceMarks {
   private final LockedWorkspace locked;
   private final Supplier<Repository> repository;
   private List<RepositoryPath> newlyExposedPaths = List.of();
-private List<RepositoryPath> newlyIgnoredPaths = List.of();
+  private List<RepositoryPath> newlyIgnoredPaths = List.of();
 
   WorkspaceMarks(Workspace workspace, LockedWorkspace locked) {
     this.workspace = workspace;
@@ -133,12 +133,17 @@ private List<RepositoryPath> newlyIgnoredPaths = List.of();
     return newlyExposedPaths;
   }
 
-  /** Follows a new base, before which {@code paths} were new files. Its outcome stands in any case. */
+  /**
+   * Follows a new base, before which {@code paths} were new files. Its outcome stands in any case.
+   */
   void reviewNewFiles(List<RepositoryPath> paths) {
     try {
       PathSelection skipped =
           PathSelection.of(
-              paths.isEmpty() ? List.of() : WorkspaceScanner.scanChanges(locked, workspace.getState(), repository).skippedPaths());
+              paths.isEmpty()
+                  ? List.of()
+                  : WorkspaceScanner.scanChanges(locked, workspace.getState(), repository)
+                      .skippedPaths());
       newlyIgnoredPaths = paths.stream().filter(skipped::contains).toList();
     } catch (PitonException | SystemCallException | WorkspaceException _) {
       newlyIgnoredPaths = List.of();
@@ -219,7 +224,9 @@ private List<RepositoryPath> newlyIgnoredPaths = List.of();
       }
     } else {
       PathMarks.ADDED.addPaths(
-          locked, WorkspaceScanner.scanChanges(locked, workspace.getState(), repository, paths, List.of()).listNewFiles());
+          locked,
+          WorkspaceScanner.scanChanges(locked, workspace.getState(), repository, paths, List.of())
+              .listNewFiles());
     }
   }
 }

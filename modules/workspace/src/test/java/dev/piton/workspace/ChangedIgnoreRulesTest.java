@@ -1,15 +1,14 @@
 package dev.piton.workspace;
 
-import dev.piton.model.RepositoryPath;
-import dev.piton.workspace.update.UpdateRequest;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piton.api.FileEdit;
 import dev.piton.api.Revision;
+import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.checkout.Checkout;
 import dev.piton.workspace.checkout.CheckoutRequest;
+import dev.piton.workspace.update.UpdateRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

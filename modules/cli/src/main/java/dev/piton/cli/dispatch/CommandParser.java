@@ -1,8 +1,5 @@
 package dev.piton.cli.dispatch;
 
-import java.util.ArrayList;
-import java.util.Set;
-
 import dev.piton.api.Revision;
 import dev.piton.cli.framework.PathArguments;
 import dev.piton.cli.framework.Subcommand;
@@ -10,10 +7,12 @@ import dev.piton.model.ChangesetId;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import picocli.CommandLine;
@@ -120,7 +119,8 @@ final class CommandParser {
    * means a match.
    */
   private List<String> attachSearchValues(List<String> arguments) {
-    CommandLine command = arguments.isEmpty() ? null : commandLine.getSubcommands().get(arguments.getFirst());
+    CommandLine command =
+        arguments.isEmpty() ? null : commandLine.getSubcommands().get(arguments.getFirst());
     if (command == null) {
       return arguments;
     }

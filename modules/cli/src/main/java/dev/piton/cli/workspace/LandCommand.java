@@ -119,7 +119,7 @@ public final class LandCommand implements Subcommand {
               });
           Workspaces.warnOfExposedFiles(invocation, workspace.getMarks().getNewlyExposedPaths());
           Workspaces.warnOfIgnoredFiles(invocation, workspace);
-Workspaces.warnOfSavedFiles(invocation, workspace);
+          Workspaces.warnOfSavedFiles(invocation, workspace);
         });
   }
 

@@ -229,7 +229,9 @@ public final class Workspaces {
     List<RepositoryPath> paths = workspace.getMarks().getNewlyIgnoredPaths();
     if (!paths.isEmpty()) {
       invocation.printWarning(
-          "new files that the new base ignores are left out of commits: " + WorkspaceException.describePaths(paths) + "; piton add --force PATH includes one");
+          "new files that the new base ignores are left out of commits: "
+              + WorkspaceException.describePaths(paths)
+              + "; piton add --force PATH includes one");
     }
   }
 

@@ -140,11 +140,15 @@ class MountRebootTest {
 
   @Test
   void unmountAfterARebootRefusesOrDiscardsTheSavedEdits() throws IOException {
-    job.runScript("for name in kept cleaned; do piton mount $name; echo edit >$name/app/file; done");
+    job.runScript(
+        "for name in kept cleaned; do piton mount $name; echo edit >$name/app/file; done");
     simulateReboot("kept", "cleaned");
 
     assertThat(job.runFailingScript("piton unmount kept")).contains("a local edit");
-    assertThat(job.runScript("piton unmount kept --clean; piton unmount cleaned --clean; ls -A cleaned")).isEmpty();
+    assertThat(
+            job.runScript(
+                "piton unmount kept --clean; piton unmount cleaned --clean; ls -A cleaned"))
+        .isEmpty();
     assertThat(job.runScript("piton mount cleaned >&2; cat cleaned/app/file")).isEqualTo("base");
   }
 }

@@ -152,7 +152,8 @@ public final class Mounts {
       }
       // Only a request to mount brings back what the directory held before a reboot.
       byte[] state = encodeState(new Base(Changeset.GENESIS_ID, 0L));
-      while (!attachMount(parent, target, () -> mounter.attachMount(Changeset.GENESIS, Map.of(), state))) {
+      while (!attachMount(
+          parent, target, () -> mounter.attachMount(Changeset.GENESIS, Map.of(), state))) {
         removeMount(repository, parent, target, discardsLocalData, mounter);
       }
       removeMount(repository, parent, target, true, mounter);
@@ -160,7 +161,11 @@ public final class Mounts {
   }
 
   private static void removeMount(
-      Repository repository, @Nullable Directory parent, CheckoutTarget target, boolean discardsLocalData, Mounter mounter) {
+      Repository repository,
+      @Nullable Directory parent,
+      CheckoutTarget target,
+      boolean discardsLocalData,
+      Mounter mounter) {
     try (LockedWorkspace workspace = lockMount(parent, target)) {
       String localData = discardsLocalData ? null : LocalData.findLocalData(workspace, repository);
       if (localData != null) {
@@ -172,12 +177,13 @@ public final class Mounts {
   }
 
   private static byte[] encodeState(Base base) {
-    return WorkspaceState.of(base, List.of(RepositoryPath.ROOT), WorkspaceState.createGeneration()).encode();
+    return WorkspaceState.of(base, List.of(RepositoryPath.ROOT), WorkspaceState.createGeneration())
+        .encode();
   }
 
-/** A mount's metadata is tested first, since its listing may need the server. */
+  /** A mount's metadata is tested first, since its listing may need the server. */
   private static boolean isEmptyDirectory(Directory parent, String name) {
-try (Directory directory = parent.findDirectory(name)) {
+    try (Directory directory = parent.findDirectory(name)) {
       return directory != null
           && directory.findStatus(Layout.METADATA) == null
           && directory.listNames().isEmpty();

@@ -136,7 +136,8 @@ public final class WorkspaceScanner {
   }
 
   /**
-   * Precedes a change of the ignore rules, so that it turns no ignored file into a local change. Returns the new files.
+   * Precedes a change of the ignore rules, so that it turns no ignored file into a local change.
+   * Returns the new files.
    */
   public static List<RepositoryPath> markIgnoredFiles(
       LockedWorkspace workspace, WorkspaceState state, Supplier<Repository> repository) {
@@ -144,7 +145,7 @@ public final class WorkspaceScanner {
         runScan(workspace, state, repository, List.of(RepositoryPath.ROOT), List.of(), false);
     PathMarks.EXPOSED.addPaths(workspace, scan.skippedPaths());
     PathMarks.EXPOSED.addPaths(workspace, scan.exposedPaths());
-return scan.listNewFiles();
+    return scan.listNewFiles();
   }
 
   private static ScanResult runScan(

@@ -19,7 +19,9 @@ public enum PathMarks {
   /** The new files that count as local changes although they are ignored, until committed. */
   FORCED("forced"),
 
-  /** The new files that the user has added without force, which a new base's rules must not hide. */
+  /**
+   * The new files that the user has added without force, which a new base's rules must not hide.
+   */
   ADDED("added"),
 
   /**

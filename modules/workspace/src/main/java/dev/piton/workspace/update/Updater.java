@@ -1,7 +1,5 @@
 package dev.piton.workspace.update;
 
-import java.util.function.Consumer;
-
 import dev.piton.api.Repository;
 import dev.piton.api.Revision;
 import dev.piton.merge.PathValues;
@@ -41,6 +39,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -61,14 +60,16 @@ public final class Updater {
 
   /**
    * Throws CONFLICT, having changed nothing, if a local edit does not merge and the request does
-   * not keep conflicts. {@code finishState} completes the state that the update records. {@code newFileListener} receives the new files if the ignore rules may change.
+   * not keep conflicts. {@code finishState} completes the state that the update records. {@code
+   * newFileListener} receives the new files if the ignore rules may change.
    */
   public static UpdateResult updateWorkspace(
       LockedWorkspace workspace,
       WorkspaceState state,
       Repository repository,
       UpdateRequest request,
-      UnaryOperator<WorkspaceState> finishState, Consumer<List<RepositoryPath>> newFileListener) {
+      UnaryOperator<WorkspaceState> finishState,
+      Consumer<List<RepositoryPath>> newFileListener) {
     ChangesetId target = request.revision().resolveId(repository);
     boolean keepsBranch =
         !(request.revision() instanceof Revision.Main || request.revision().findBranch() != null)
@@ -155,9 +156,11 @@ public final class Updater {
           || Stream.of(plan.outgoing, plan.incoming, plan.merged)
               .flatMap(files -> files.keySet().stream())
               .anyMatch(IgnoreRules::isIgnoreFile)) {
-        List<RepositoryPath> newFiles = WorkspaceScanner.markIgnoredFiles(workspace, state, () -> repository);
+        List<RepositoryPath> newFiles =
+            WorkspaceScanner.markIgnoredFiles(workspace, state, () -> repository);
         Set<RepositoryPath> addedFiles = Set.copyOf(PathMarks.ADDED.readPaths(workspace));
-        PathMarks.FORCED.addPaths(workspace, newFiles.stream().filter(addedFiles::contains).toList());
+        PathMarks.FORCED.addPaths(
+            workspace, newFiles.stream().filter(addedFiles::contains).toList());
         newFileListener.accept(newFiles);
       }
       Set<RepositoryPath> conflictPaths =
