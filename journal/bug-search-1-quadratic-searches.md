@@ -10,4 +10,4 @@
 
 **Cost.** A line of over 1,024 characters is searched without RE2/J's fast path for a prefix. Not measured.
 
-**Test.** `PacedPatternTest` and `HostedMemoryTest.searchesOfLongLineAndOfLongFileEnd`.
+**Test.** `PacedPatternTest` and `HostedPatchTest.searchesOfLongLineAndOfLongFileEnd`.

@@ -12,4 +12,4 @@
 
 **Cost.** A host of 256 MiB writes about four patches of several MB at once. Not measured.
 
-**Test.** `HostedMemoryTest.concurrentPatchesAndTheirSummariesFitInHost`.
+**Test.** `HostedPatchTest.concurrentPatchesAndTheirSummariesFitInHost`.

@@ -105,4 +105,17 @@ class MonitoringTest {
         .map(MatchResult::group)
         .collect(Collectors.toCollection(TreeSet::new));
   }
+
+  @Test
+  void runtimeRefusesTheThreadDumpThatCanCrashIt() {
+    Path jcmd = Distribution.getHome().resolve("runtime/bin/jcmd");
+    long processId = CLUSTER.getProcess(CLUSTER.getFirstHost()).pid();
+    Path dump = CLUSTER.allocatePath();
+
+    TestCommand.of(jcmd, processId, "Thread.dump_to_file", dump).run();
+
+    assertThat(dump).doesNotExist();
+    assertThat(TestCommand.of(jcmd, processId, "Thread.print").runSuccessfully().getStdout())
+        .contains("\"admission\"");
+  }
 }
