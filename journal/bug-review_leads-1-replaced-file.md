@@ -1,4 +1,4 @@
-# review_leads-1, drafts-7. After a squash or an amendment reuses a path, a merge edits the wrong file
+# review_leads-1, drafts-7, fdrafts-5. After a squash or an amendment reuses a path, a merge edits the wrong file
 
 **Found by.** Independent testers of drafts and of earlier leads (models).
 
@@ -8,7 +8,9 @@
 
 **Fix.** In an applied changeset with `collision`, and in its inverse, a file that is both copied and modified merges as a deletion and an addition. Any other change to it is then a conflict. `Squash` knows that a revert's write at a copy source is another file.
 
-**Rejected.** Recording which path was replaced, which would merge without a conflict. A lineage has a fixed encoding in caches of 0.7.0, and stored changesets would still lack the record.
+**Missed at first.** An independent tester of the fix (a model) showed the same through the revert of such a squash, and without `copy_from`. A revert now keeps `collision`. On both sides of a merge, a modified file is also uncertain if the detector finds its old content in an added file, or its new content in a deleted one.
+
+**Rejected.** Doubting every modified file of such a changeset, since a resolution records `collision` too. Recording which path was replaced, which would merge without a conflict. A lineage has a fixed encoding in caches of 0.7.0, and stored changesets would still lack the record.
 
 **Cost.** A conflict where two separate drafts would merge. Squashes of reverts that 0.7.0 stored still lack the mark.
 

@@ -10,12 +10,16 @@ import dev.piton.model.Limits;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeDiff.Difference;
 import dev.piton.model.TreeId;
+import dev.piton.query.read.BlobPrefetcher;
 import dev.piton.query.read.FileLists;
+import dev.piton.query.rename.FileLocations;
+import dev.piton.query.rename.TreeRenames;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 
 /**
  * The change that a merge applies: from the base to their side.
@@ -44,17 +48,47 @@ record Delta(
                 .toList(),
             RecordedRenames.readAllRecords(repository, changeset));
     return Lineage.hasCollision(changeset)
-        ? delta.withContestedPaths(delta.listModifiedSources())
+        ? delta.withContestedPaths(delta.findContestedPaths(repository))
         : delta;
   }
 
-  /** Returns the files that are both copied and modified in place, as the records have it. */
-  private Set<RepositoryPath> listModifiedSources() {
-    return records.copySources().values().stream()
-        .filter(path -> changes.containsKey(path) && !isAdded(path) && !isDeleted(path))
-        .filter(path ->
-            !records.renames().containsKey(path) && !records.copySources().containsKey(path))
-        .collect(Collectors.toSet());
+  /**
+   * Returns the files that the records show as modified in place, although the old content is also
+   * in a copy or an added file, or the new content was in a deleted one.
+   */
+  private Set<RepositoryPath> findContestedPaths(Repository repository) {
+    Set<RepositoryPath> modified = new HashSet<>();
+    List<Difference> forward = new ArrayList<>();
+    List<Difference> backward = new ArrayList<>();
+    for (Difference change : changes.values()) {
+      RepositoryPath path = change.path();
+      if (records.renames().containsKey(path) || records.copySources().containsKey(path)) {
+        continue;
+      }
+      if (isAdded(path)) {
+        forward.add(change);
+      } else if (isDeleted(path)) {
+        backward.add(new Difference(path, null, change.oldValue()));
+      } else {
+        modified.add(path);
+        forward.add(new Difference(path, change.oldValue(), null));
+        backward.add(new Difference(path, change.newValue(), null));
+      }
+    }
+    Set<RepositoryPath> paths = new HashSet<>(records.copySources().values());
+    for (List<Difference> differences : List.of(forward, backward)) {
+      if (!modified.isEmpty() && differences.size() > modified.size()) {
+        FileLocations moves =
+            TreeRenames.locateFiles(
+                differences,
+                modified::contains,
+                order -> new BlobPrefetcher(repository, order)::readBytes);
+        paths.addAll(moves.paths().keySet());
+        paths.addAll(moves.unknownPaths());
+      }
+    }
+    paths.retainAll(modified);
+    return paths;
   }
 
   private Delta withContestedPaths(Set<RepositoryPath> paths) {

@@ -154,10 +154,11 @@ public final class DraftRewriter implements Rewrites {
           "changeset=" + id + " is the empty changeset at sequence 0");
     }
     checkRevertible(source, target);
+    Delta inverse = Delta.readChange(repository, changeset).invertChange();
     AppliedChange change =
         new AppliedChange(
             new DraftContent(repository, caller),
-            Delta.readChange(repository, changeset).invertChange(),
+            inverse,
             source,
             target,
             target.getTop().changeset().root());
@@ -179,7 +180,10 @@ public final class DraftRewriter implements Rewrites {
         "Revert \"%s\"\n\nThis reverts changeset %s.\n"
             .formatted(title.substring(0, title.offsetByCodePoints(0, titleLength)), id);
     return Change.of(onto, author, message, edits)
-        .withLineage(Lineage.ofRevert(id))
+        .withLineage(
+            inverse.contestedPaths().isEmpty()
+                ? Lineage.ofRevert(id)
+                : Lineage.ofRevert(id).withCollision())
         .withBranch(revision.findBranch());
   }
 

@@ -1,6 +1,8 @@
 package dev.piton.merge;
 
 import dev.piton.api.Lineage;
+import dev.piton.api.Repository;
+import dev.piton.model.Changeset;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeDiff.Difference;
 import dev.piton.model.TreeValue;
@@ -42,11 +44,15 @@ final class FileTrace {
   private final Set<RepositoryPath> contestedOrigins = new HashSet<>();
   private final Set<RepositoryPath> ambiguousOrigins = new HashSet<>();
 
-  private FileTrace() {}
+  private final Repository repository;
+
+  private FileTrace(Repository repository) {
+    this.repository = repository;
+  }
 
   /** Traces the files at {@code paths} of {@code from}. */
   static FileTrace traceFiles(Set<RepositoryPath> paths, Ancestry from, Ancestry to) {
-    FileTrace trace = new FileTrace();
+    FileTrace trace = new FileTrace(from.repository());
     paths.forEach(path -> trace.origins.put(path, path));
     Set<RepositoryPath> selectedPaths = new HashSet<>(paths);
     long position = from.findCommonPosition(to);
@@ -72,7 +78,9 @@ final class FileTrace {
     return doubtfulOrigins.contains(origin);
   }
 
-  /** Returns whether that changeset also copied the file, which may then have been a rename. */
+  /**
+   * Returns whether that changeset also has a copy of either version, which may have been a rename.
+   */
   boolean isContested(RepositoryPath origin) {
     return contestedOrigins.contains(origin);
   }
@@ -86,6 +94,15 @@ final class FileTrace {
     if (Lineage.hasCollision(entry.step().changeset())) {
       Set<RepositoryPath> copiedPaths = new HashSet<>(entry.records().copySources().values());
       copiedPaths.removeAll(entry.records().renames().keySet());
+      Changeset changeset = entry.step().changeset();
+      if (changeset.files().getFileCount() <= TreeMerge.MAX_FILE_COUNT
+          && entry.changes().stream()
+              .anyMatch(change ->
+                  change.oldValue() != null
+                      && change.newValue() != null
+                      && origins.containsKey(change.path()))) {
+        copiedPaths.addAll(Delta.readChange(repository, changeset).contestedPaths());
+      }
       for (Difference change : entry.changes()) {
         RepositoryPath origin = origins.get(change.path());
         if (origin != null) {

@@ -45,6 +45,29 @@ class SquashedFactsTest extends MergeTestBase {
     assertThat(readTip()).isEqualTo(fixed);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noMergePassesAnEditBetweenAFileAndItsReplacement(boolean isRecorded) {
+    String next = editText("20 new");
+    FileEdit legacy = isRecorded ? copyText("legacy", TEXT, "live") : writeText("legacy", TEXT);
+    ChangesetId squash =
+        landSquash(
+            createDraft(createDraft(base, deleteFile("live"), legacy), writeText("live", next)));
+    ChangesetId oldFix = createDraft(base, writeText("live", editText("3 fix")));
+    ChangesetId newFix = createDraft(squash, writeText("live", editText("3 fix", "20 new")));
+    ChangesetId revert = createRevert(squash);
+
+    assertThat(readConflicts(oldFix)).isNotEmpty();
+    assertThatThrownBy(
+            () -> rewrites.cherryPickChangeset(ADMIN, squash, new Revision.Id(oldFix), List.of()))
+        .isInstanceOf(ConflictException.class);
+    assertThatThrownBy(() -> rebaseOnto(revert, newFix)).isInstanceOf(ConflictException.class);
+    ChangesetId reverted = landDraft(revert);
+    assertThat(readConflicts(newFix)).isNotEmpty();
+    landFiles(writeText("live", editText("3 fix")));
+    assertThatThrownBy(() -> createRevert(reverted)).isInstanceOf(ConflictException.class);
+  }
+
   @Test
   void squashedRevertOfARenameOverAFileDoesNotPassAnEditToThatFile() {
     String next = editText("20 next");
