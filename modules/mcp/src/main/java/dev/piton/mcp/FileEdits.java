@@ -31,18 +31,25 @@ import java.util.stream.Stream;
  * never replaces the bytes that it stood for. Not thread-safe.
  */
 final class FileEdits {
-  private static final String REPLACEMENT_CHARACTER = "\ufffd";
+  static final String REPLACEMENT_CHARACTER = "\ufffd";
   private static final int PATH_BATCH_COUNT = 500;
 
   private final Repository repository;
+  private final boolean hasShownReplacement;
 
   /** The files at each written path and copy source, in each changeset that has one. */
   private final Map<RepositoryPath, List<TreeValue.File>> existingFiles = new HashMap<>();
 
   /**
    * @param bases the changesets from which a written file can take its mode
+   * @param hasShownReplacement whether any result of this process has had U+FFFD
    */
-  FileEdits(Repository repository, List<ChangesetId> bases, List<Arguments> edits) {
+  FileEdits(
+      Repository repository,
+      List<ChangesetId> bases,
+      List<Arguments> edits,
+      boolean hasShownReplacement) {
+    this.hasShownReplacement = hasShownReplacement;
     this.repository = repository;
     edits.stream()
         .filter(edit -> !edit.getFlag("delete"))
@@ -120,13 +127,16 @@ final class FileEdits {
     return listFiles(path).stream().anyMatch(file -> file.mode() == FileMode.SYMLINK);
   }
 
-  /** The text may come from any file, so U+FFFD is accepted only where the source has it too. */
+  /**
+   * Once a result has had U+FFFD, the text may come from any file, so the source must have it too.
+   */
   private byte[] encodeContent(RepositoryPath path, String content, List<TreeValue.File> sources) {
     if (content.contains(REPLACEMENT_CHARACTER)) {
       List<byte[]> originals = sources.stream().map(file -> readBytes(file.blob())).toList();
       if (!originals.stream().allMatch(FileEdits::isUtf8)
-          || originals.stream()
-              .noneMatch(bytes -> new String(bytes, UTF_8).contains(REPLACEMENT_CHARACTER))) {
+          || (hasShownReplacement
+              && originals.stream()
+                  .noneMatch(bytes -> new String(bytes, UTF_8).contains(REPLACEMENT_CHARACTER)))) {
         throw createLossError(path);
       }
     }

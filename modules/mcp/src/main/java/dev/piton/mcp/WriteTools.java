@@ -21,11 +21,12 @@ import dev.piton.model.PitonException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The tools that create, rebase and land drafts. Thread-safe. */
-record WriteTools(PitonClient client, String defaultAuthor) {
+record WriteTools(PitonClient client, String defaultAuthor, BooleanSupplier hasShownReplacement) {
   private static final int MAX_LISTED_COUNT = 100;
 
   private record Draft(ChangesetId changeset) {}
@@ -44,7 +45,8 @@ record WriteTools(PitonClient client, String defaultAuthor) {
     }
     ChangesetId base = revision.resolveId(client);
     List<Arguments> edits = arguments.getObjects("files");
-    FileEdits parser = new FileEdits(client, List.of(base), edits);
+    FileEdits parser =
+        new FileEdits(client, List.of(base), edits, hasShownReplacement.getAsBoolean());
     List<FileEdit> files =
         edits.stream()
             .map(edit ->
@@ -103,7 +105,7 @@ record WriteTools(PitonClient client, String defaultAuthor) {
                 Stream.of(onto.resolveId(client)))
             .distinct()
             .toList();
-    FileEdits parser = new FileEdits(client, sides, edits);
+    FileEdits parser = new FileEdits(client, sides, edits, hasShownReplacement.getAsBoolean());
     return edits.stream()
         .map(edit ->
             new Resolution(
