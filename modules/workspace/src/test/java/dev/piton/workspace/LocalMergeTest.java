@@ -16,9 +16,12 @@ import dev.piton.testing.InMemoryRepository;
 import dev.piton.workspace.commit.CommitRequest;
 import dev.piton.workspace.commit.Drafts;
 import dev.piton.workspace.commit.Rebases;
+import dev.piton.workspace.files.Errno;
+import dev.piton.workspace.files.SystemCalls;
 import dev.piton.workspace.update.UpdateRequest;
 import dev.piton.workspace.update.UpdateResult;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.util.HashMap;
 import java.util.List;
@@ -90,6 +93,28 @@ class LocalMergeTest extends WorkspaceFixture {
         Map.of("old/a/x", FILE, "old/new", "file:main", ".gitignore", "file:*.o\n"));
 
     assertThat(update(true).conflictPaths()).isEqualTo(toPaths("old/new"));
+  }
+
+  @Test
+  @SuppressWarnings("restricted")
+  void updateDoesNotNeedAnUnreadableSiblingOfANewFile() throws IOException {
+    checkOut(Map.of("s/billing/x", FILE, "s/web/x", FILE));
+    repository.replaceFiles(Map.of("s/billing/x", FILE, "s/web/x", FILE, "s/web/new", FILE));
+    SystemCalls calls =
+        (call, first, second, third, fourth, fifth) ->
+            call == SystemCalls.Call.OPENAT
+                    && MemorySegment.ofAddress(second)
+                        .reinterpret(Integer.MAX_VALUE)
+                        .getString(0)
+                        .equals("billing")
+                ? -Errno.EACCES
+                : SystemCalls.getNative().invoke(call, first, second, third, fourth, fifth);
+
+    try (Workspace workspace = Workspace.open(getRoot(), () -> repository, calls)) {
+      workspace.update(UpdateRequest.of(Revision.main(), false));
+    }
+
+    assertThat(readFiles()).containsKey("s/web/new");
   }
 
   @Test

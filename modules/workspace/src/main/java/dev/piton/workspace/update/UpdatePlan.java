@@ -9,7 +9,9 @@ import dev.piton.model.TreeDiff.Difference;
 import dev.piton.model.TreeValue;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.DirectoryCursor;
+import dev.piton.workspace.files.Errno;
 import dev.piton.workspace.files.FileStatus;
+import dev.piton.workspace.files.SystemCallException;
 import dev.piton.workspace.state.ExecutableBit;
 import dev.piton.workspace.state.FileVersion;
 import dev.piton.workspace.state.Layout;
@@ -117,8 +119,15 @@ final class UpdatePlan {
   }
 
   private static boolean isMissing(DirectoryCursor cursor, RepositoryPath path) {
-    Directory parent = cursor.findParent(path);
-    return parent == null || parent.findStatus(path.getName()) == null;
+    try {
+      Directory parent = cursor.findParent(path);
+      return parent == null || parent.findStatus(path.getName()) == null;
+    } catch (SystemCallException e) {
+      if (e.getErrno() != Errno.EACCES) {
+        throw e;
+      }
+      return false; // The update need not enter that directory, and it has not been removed.
+    }
   }
 
   private static boolean hasRemovedDirectory(Supplier<PathValues> tree, Set<RepositoryPath> paths) {
