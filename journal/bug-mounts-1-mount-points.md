@@ -8,9 +8,9 @@
 
 **Fix.** Every directory above a mount point counts as changed. A command reads `/proc/self/mountinfo`. For `unmount`, which runs on the host, the launcher does so and sends only the paths below the mount.
 
-**Rejected.** The host could read the job's table itself, but not from another PID namespace. `listmount` needs no `/proc`, but a container's seccomp filter may deny it.
+**Rejected.** The host could read the job's table itself, but not from another PID namespace. A container's seccomp filter may deny `listmount`, so the launcher uses it only without `/proc`.
 
-**What remains.** `unmount` by a launcher of 0.7.0, or in a container without `/proc`, still sees no mount point.
+**What remains.** `unmount` by a launcher of 0.7.0, or in a container that has neither, still sees no mount point.
 
 **Cost.** One read of the mount table for each command, and one more operation and flag in the job protocol; not measured.
 

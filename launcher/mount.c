@@ -11,6 +11,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 /* As in the helper's overlay.c, which takes only a descriptor that has O_APPEND. */
@@ -39,17 +40,56 @@ static char *parse_mount_point(char *line) {
   return path;
 }
 
+static void append_if_below(const char *path, const char *root, size_t root_length, struct buffer *reply) {
+  if (path != NULL && strncmp(path, root, root_length) == 0 && path[root_length] == '/') {
+    append_bytes(reply, path + root_length + 1, strlen(path + root_length));
+  }
+}
+
+/* As in linux/mount.h and linux/stat.h of Linux 6.8, which the C library's headers may predate. */
+enum { CALL_STATMOUNT = 457, CALL_LISTMOUNT = 458, MASK_UNIQUE_MOUNT_ID = 0x4000, MASK_MOUNT_POINT = 0x10, MOUNT_ID_OFFSET = 144 };
+
+struct mount_request {
+  uint32_t size, reserved;
+  uint64_t mount_id, parameter;
+};
+
+struct mount_status {
+  char other_fields[108];
+  uint32_t path_offset;
+  char later_fields[400], strings[2 * PATH_MAX];
+};
+
+static const char *read_mount_point(uint64_t mount_id, struct mount_status *status) {
+  struct mount_request request = {sizeof request, 0, mount_id, MASK_MOUNT_POINT};
+  return syscall(CALL_STATMOUNT, &request, status, sizeof *status, 0) == 0 ? status->strings + status->path_offset : NULL;
+}
+
+/* For a mount's root, in a container without /proc. A seccomp filter may deny these calls, and then nothing is listed. */
+static void list_child_mounts(int directory, struct buffer *reply) {
+  struct statx status;
+  struct mount_status root_status, child_status;
+  struct mount_request request = {.size = sizeof request};
+  if (statx(directory, "", AT_EMPTY_PATH, MASK_UNIQUE_MOUNT_ID, &status) != 0 || !(status.stx_mask & MASK_UNIQUE_MOUNT_ID)) return;
+  memcpy(&request.mount_id, (char *)&status + MOUNT_ID_OFFSET, sizeof request.mount_id);
+  const char *root = read_mount_point(request.mount_id, &root_status);
+  for (uint64_t child_id; root != NULL && syscall(CALL_LISTMOUNT, &request, &child_id, 1, 0) == 1; request.parameter = child_id) {
+    append_if_below(read_mount_point(child_id, &child_status), root, strlen(root), reply);
+  }
+}
+
 int list_mount_points(int directory, struct buffer *reply) {
   char link_path[32], root[PATH_MAX], *line = NULL;
   snprintf(link_path, sizeof link_path, "/proc/self/fd/%d", directory);
   ssize_t root_length = readlink(link_path, root, sizeof root);
   FILE *table = root_length < 0 ? NULL : fopen("/proc/self/mountinfo", "re");
-  if (table == NULL) return errno == ENOENT ? 0 : -errno;
+  if (table == NULL && errno != ENOENT) return -errno;
+  if (table == NULL) {
+    list_child_mounts(directory, reply);
+    return 0;
+  }
   for (size_t capacity = 0; getline(&line, &capacity, table) > 0;) {
-    const char *path = parse_mount_point(line);
-    if (path != NULL && strncmp(path, root, (size_t)root_length) == 0 && path[root_length] == '/') {
-      append_bytes(reply, path + root_length + 1, strlen(path + root_length));
-    }
+    append_if_below(parse_mount_point(line), root, (size_t)root_length, reply);
   }
   int result = ferror(table) ? -EIO : 0;
   free(line);
