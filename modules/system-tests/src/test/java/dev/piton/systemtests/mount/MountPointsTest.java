@@ -49,7 +49,9 @@ class MountPointsTest {
 
     assertThat(job.runScript("cd 'the src'; piton status")).contains("my app/generated/new");
     assertThat(job.runFailingScript("piton unmount 'the src'")).contains("my app/generated/new");
-    assertThat(job.runFailingScript("unshare --mount sh -ec \"mount -t tmpfs none /proc; piton unmount 'the src'\""))
+    assertThat(
+            job.runFailingScript(
+                "unshare --mount sh -ec \"mount -t tmpfs none /proc; piton unmount 'the src'\""))
         .contains("my app/generated/new");
     job.runScript("rm 'the src/my app/generated/new'; piton unmount 'the src'");
   }
