@@ -20,6 +20,9 @@
 
 **Rejected.** The imports' rule, that a write waits until the store has settled. A small disk is nearly always low, so every land would wait for a pass. A rate of 0 would let one follower stop main.
 
+**A regression (fstores-1),** found by an independent tester of this fix (a model). A store whose sealing *failed* counted as freeing space, so one full follower held all writes to 1 MiB/s. A store now sets a limit only above its reserve,
+and only while a range, an upload, a rewrite or a snapshot is under way and has not just failed. The first version of the test had asserted the wrong behavior; it is now `limitsWritesOnlyWhileItCanFreeSpace`.
+
 **Not done.** One changeset's blame still has no budget, so later blame waits for it.
 
 **Cost.** In the tester's burst, 1,200 MiB landed within the script's 110 s, at a load average above 70 on 32 cores, and 515 MiB stayed free. A derivation that sealing has passed reads packs, which is slower.

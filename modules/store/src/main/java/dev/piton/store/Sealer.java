@@ -198,9 +198,12 @@ final class Sealer implements AutoCloseable {
         : Long.MAX_VALUE;
   }
 
-  /** Returns the bytes per second that writes may add to this store. */
+  /**
+   * Returns the bytes per second that writes may add to this store. One that is full, or cannot
+   * free anything, sets no limit: a follower must not slow main for as long as that lasts.
+   */
   long readMaxWriteRate() {
-    return isFreeingSpace ? space.computeMaxWriteRate() : Long.MAX_VALUE;
+    return isFreeingSpace && !space.isBelowReserve() ? space.computeMaxWriteRate() : Long.MAX_VALUE;
   }
 
   private void sealDueRanges() {
@@ -238,7 +241,10 @@ final class Sealer implements AutoCloseable {
             isSpaceLow, () -> sealRanges(Math.clamp(CORE_COUNT / 8, 1, 4), -1, plan));
     freeSpace();
     boolean isSettled = isSealed && !hasGarbage && isSnapshotFresh() && !eviction.isUploading();
-    isFreeingSpace = !isSettled;
+    isFreeingSpace =
+        eviction.isUploading()
+            || (log.getStatus().snapshotError() == null
+                && (!isSnapshotFresh() || (hasGarbage && !reclamationStep.hasFailed())));
     if (isSettled || (isSealed && !isSpaceLow)) {
       settledSequence = maxSequence;
     }
@@ -355,7 +361,9 @@ final class Sealer implements AutoCloseable {
       sealer.finishRanges();
       for (Optional<SealedRange.Bounds> next = plan.get(); next.isPresent(); next = plan.get()) {
         hasGarbage = true;
-        isFreeingSpace = true;
+        if (!sealingStep.hasFailed()) {
+          isFreeingSpace = true;
+        }
         sealer.sealRange(next.get(), next.get().throughSequence() == compactedSequence);
         LOGGER.info("sealed the history through sequence={}", next.get().throughSequence());
         if (next.get().throughSequence()

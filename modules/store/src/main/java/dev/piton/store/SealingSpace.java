@@ -73,6 +73,10 @@ final class SealingSpace {
     return measureSpareBytes() - 2 * Math.min(maxRangeBytes, storage.measureLooseBytes());
   }
 
+  boolean isBelowReserve() {
+    return usableBytes.getAsLong() < reserveBytes;
+  }
+
   /** Returns whether freeing space has priority over derivations and over optional copies. */
   boolean isCritical() {
     return measureSurplusBytes() < BUFFER_BYTES && isLow();

@@ -19,6 +19,7 @@ final class SealingStep {
   private final String name;
   private final Duration retryInterval;
   private final Runnable checkNotClosed;
+  private boolean hasFailed;
   private Deadline nextAttempt = Deadline.after(Duration.ZERO);
   private Deadline nextLowSpaceAttempt = Deadline.after(Duration.ZERO);
 
@@ -36,13 +37,20 @@ final class SealingStep {
     try {
       action.run();
       nextAttempt = Deadline.after(Duration.ZERO);
+      hasFailed = false;
       return true;
     } catch (IOException | RuntimeException e) {
       checkNotClosed.run();
+      hasFailed = true;
       LOGGER.warn("{} is postponed: {}", name, e.toString());
       nextAttempt = Deadline.after(retryInterval);
       nextLowSpaceAttempt = Deadline.after(LOW_SPACE_RETRY_INTERVAL);
       return false;
     }
+  }
+
+  /** Returns whether its last completed attempt failed. */
+  boolean hasFailed() {
+    return hasFailed;
   }
 }

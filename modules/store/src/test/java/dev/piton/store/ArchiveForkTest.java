@@ -1,5 +1,10 @@
 package dev.piton.store;
 
+import dev.piton.store.entry.UpdatePolicyCommand;
+import java.util.Map;
+import dev.piton.store.archive.ArchivedPolicies;
+import dev.piton.api.Policy;
+import dev.piton.api.TrustRule;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -109,5 +114,29 @@ class ArchiveForkTest extends ArchiveTestBase {
 
     assertThat(listKeys("histories/")).hasSize(1);
     assertThat(listKeys("/checkpoints/")).isEmpty();
+  }
+
+  @Test
+  void policyThatAnEarlierReleaseUploadedAgainCausesNoFork() throws IOException {
+    landFiles(1);
+    Policy older = Policy.EMPTY.withRevocations(Policy.EMPTY.revocations().addTokenId("leaked"));
+    TrustRule rule =
+        new TrustRule(
+            "r",
+            1,
+            new TrustRule.Condition("i", "a", Map.of("k", "v")),
+            new TrustRule.Grant("s", List.of(), List.of(), false),
+            null);
+    Policy newer =
+        new Policy(
+            1, older.revocations(), older.rules(), older.redactions(), older.log(), List.of(rule));
+    cluster.proposeEntry(new UpdatePolicyCommand(0, Policy.CODEC.encode(newer)).encode()).join();
+    waitUntilArchived();
+    ArchivedPolicies.writePolicy(bucket, "epoch", cluster.getLeader().getHistoryId(), older);
+
+    cluster.changeLeader(0, 0);
+    waitUntilArchived();
+
+    assertThat(listKeys("histories/")).hasSize(1);
   }
 }

@@ -165,14 +165,30 @@ class LowDiskTest extends ClusterTestBase {
   }
 
   @Test
-  void sealsJustAboveTheReserveAndLimitsWritesUntilThen() {
-    usableBytes.set(RESERVE_BYTES);
+  void sealsJustAboveTheReserve() {
+    usableBytes.set(RESERVE_BYTES + 16 * MIB);
     landVersions(4);
+
+    waitUntil(() -> getCatalog().getSealedSequence() == 4);
+  }
+
+  @Test
+  void limitsWritesOnlyWhileItCanFreeSpace() {
+    bucketResponse = new CompletableFuture<>();
+    usableBytes.set(RESERVE_BYTES + 16 * MIB);
+    landVersions(4);
+    waitUntil(() -> getCatalog().getSealedSequence() == 4);
     waitUntil(() -> sealer.readMaxWriteRate() == WriteThrottle.MIN_BYTES_PER_SECOND);
 
-    usableBytes.set(RESERVE_BYTES + 16 * MIB);
-    waitUntil(() -> getCatalog().getSealedSequence() == 4);
+    usableBytes.set(RESERVE_BYTES - 1);
+    assertThat(sealer.readMaxWriteRate()).as("the store is full").isEqualTo(Long.MAX_VALUE);
+
+    usableBytes.set(RESERVE_BYTES);
+    landVersions(4);
+    bucket.isDown = true;
+    bucketResponse.complete(null);
     waitUntil(() -> sealer.readMaxWriteRate() == Long.MAX_VALUE);
+    assertThat(getCatalog().getSealedSequence()).isEqualTo(4);
   }
 
   private void compactHistory() {

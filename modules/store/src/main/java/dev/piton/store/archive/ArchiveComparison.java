@@ -78,7 +78,7 @@ final class ArchiveComparison {
             || checkpoint.sequence() > storage.getMain().readTip().sequence()
             || checkpointTip.filter(tip -> !isOnMain(tip, checkpoint.sequence())).isPresent()
             || policy.version() > ownPolicy.version()
-            || (policy.version() == ownPolicy.version() && !policy.equals(ownPolicy));
+            || (policy.version() == ownPolicy.version() && !hasSameRules(policy, ownPolicy));
     isUnproven = checkpoint.index() > segmentIndex;
     for (ArchivedHistory.Segment segment : segments) {
       compareSegment(segment);
@@ -86,6 +86,13 @@ final class ArchiveComparison {
         break;
       }
     }
+  }
+
+  /** A leader of 0.7.0 uploads the policy again without its later fields. */
+  private static boolean hasSameRules(Policy archived, Policy own) {
+    return archived.revocations().equals(own.revocations())
+        && archived.rules().equals(own.rules())
+        && archived.redactions().equals(own.redactions());
   }
 
   private Policy readPolicy() throws IOException {

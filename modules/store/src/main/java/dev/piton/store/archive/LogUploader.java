@@ -1,5 +1,6 @@
 package dev.piton.store.archive;
 
+import dev.piton.api.ClusterVersion;
 import dev.piton.api.Deadline;
 import dev.piton.api.HistoryId;
 import dev.piton.api.Policy;
@@ -74,6 +75,12 @@ final class LogUploader {
     ArchivedHistory.ForkPoint forkPoint = null;
     ArchiveComparison comparison = new ArchiveComparison(fork, log, storage, awaitReadIndex);
     while (comparison.getVerdict() == ArchiveComparison.Verdict.DIVERGED) {
+      if (storage.getMain().readClusterVersion() < ClusterVersion.V8) {
+        // A leader of 0.7.0 would not follow, and a restore would take the stale fork.
+        throw new IOException(
+            "history=%s of the bucket has entries that the stores have lost; the backup continues once every store is upgraded"
+                .formatted(fork.name()));
+      }
       LOGGER.warn(
           "history={} of the bucket has entries that the stores have lost, so the backup continues in another",
           fork.name());

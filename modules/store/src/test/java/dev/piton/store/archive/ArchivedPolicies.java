@@ -10,7 +10,12 @@ public final class ArchivedPolicies {
   private ArchivedPolicies() {}
 
   public static void writePolicy(Bucket bucket, HistoryId id, Policy policy) throws IOException {
-    ArchivedHistory history = ArchivedHistory.of(bucket, "later", id);
+    writePolicy(bucket, "later", id, policy);
+  }
+
+  public static void writePolicy(Bucket bucket, String epoch, HistoryId id, Policy policy)
+      throws IOException {
+    ArchivedHistory history = ArchivedHistory.of(bucket, epoch, id);
     history.writeName();
     history.writePolicy(policy);
   }
