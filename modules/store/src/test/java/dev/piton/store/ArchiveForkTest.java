@@ -1,14 +1,14 @@
 package dev.piton.store;
 
-import dev.piton.store.entry.UpdatePolicyCommand;
-import java.util.Map;
-import dev.piton.store.archive.ArchivedPolicies;
-import dev.piton.api.Policy;
-import dev.piton.api.TrustRule;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piton.api.Policy;
+import dev.piton.api.TrustRule;
+import dev.piton.store.archive.ArchivedPolicies;
+import dev.piton.store.entry.UpdatePolicyCommand;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
