@@ -134,7 +134,7 @@ public final class WorkspaceMarks {
   }
 
   /**
-   * Follows a new base, before which {@code paths} were new files. Its outcome stands in any case.
+   * Follows a new base, before which {@code paths} were new files. Forces the added ones that it ignores. Its outcome stands in any case.
    */
   void reviewNewFiles(List<RepositoryPath> paths) {
     try {
@@ -144,7 +144,10 @@ public final class WorkspaceMarks {
                   ? List.of()
                   : WorkspaceScanner.scanChanges(locked, workspace.getState(), repository)
                       .skippedPaths());
-      newlyIgnoredPaths = paths.stream().filter(skipped::contains).toList();
+      Set<RepositoryPath> addedPaths = Set.copyOf(PathMarks.ADDED.readPaths(locked));
+      List<RepositoryPath> ignoredPaths = paths.stream().filter(skipped::contains).toList();
+      PathMarks.FORCED.addPaths(locked, ignoredPaths.stream().filter(addedPaths::contains).toList());
+      newlyIgnoredPaths = ignoredPaths.stream().filter(path -> !addedPaths.contains(path)).toList();
     } catch (PitonException | SystemCallException | WorkspaceException _) {
       newlyIgnoredPaths = List.of();
     }

@@ -328,4 +328,20 @@ class ChangedIgnoreRulesTest extends WorkspaceFixture {
     assertThat(ignoredPaths).isEqualTo(toPaths("app/other.csv"));
     assertThat(listChanges()).containsExactly("A app/added.csv", "A app/notes");
   }
+
+  @Test
+  void usersLaterRuleAppliesToAnAddedFileAfterAnUnrelatedRule() throws IOException {
+    checkOut(Map.of(".gitignore", "file:*.o", "app/main", "file:"));
+    writeFile("app/.env", "secret");
+    runCommand(workspace -> {
+      workspace.getMarks().addPaths(toPaths("app"), false);
+      return true;
+    });
+    repository.replaceFiles(Map.of(".gitignore", "file:*.csv", "app/main", "file:"));
+    update(false);
+
+    writeFile("app/.gitignore", ".env");
+
+    assertThat(listChanges()).containsExactly("A app/.gitignore");
+  }
 }

@@ -1,5 +1,10 @@
 package dev.piton.systemtests.mount;
 
+import dev.piton.workspace.state.Base;
+import dev.piton.model.Changeset;
+import dev.piton.model.RepositoryPath;
+import dev.piton.workspace.state.WorkspaceState;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.io.FileOperations;
@@ -150,5 +155,16 @@ class MountRebootTest {
                 "piton unmount kept --clean; piton unmount cleaned --clean; ls -A cleaned"))
         .isEmpty();
     assertThat(job.runScript("piton mount cleaned >&2; cat cleaned/app/file")).isEqualTo("base");
+  }
+
+  @Test
+  void mountReplacesTheTemporaryMountOfAKilledUnmount() throws IOException {
+    job.runScript("piton mount src --rev 0");
+    Files.write(
+        job.getHome().resolve("state"),
+        WorkspaceState.of(new Base(Changeset.GENESIS_ID, 0L), List.of(RepositoryPath.ROOT), 1).encode());
+    job.runScript("cp state src/.piton/state");
+
+    assertThat(job.runScript("piton mount src >&2; cat src/app/file")).isEqualTo("base");
   }
 }

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The commands {@code mount} and {@code unmount}, which a host cache runs for a job. */
 public final class Mounts {
+  /** Marks the state of the empty mount with which {@code unmount} asks for a saved one. */
+  private static final long TEMPORARY_GENERATION = 1;
+
   private Mounts() {}
 
   /**
@@ -45,7 +48,7 @@ public final class Mounts {
     Map<RepositoryPath, TreeValue> expectedValues = new LinkedHashMap<>();
     expectedPaths.forEach(path -> expectedValues.put(path, trees.requireValue(id, path)));
     Base base = Base.of(id, changeset, revision);
-    byte[] state = encodeState(base);
+    byte[] state = encodeState(base, WorkspaceState.createGeneration());
     String name = getName(target);
     try (Directory parent = target.createParent()) {
       if (!target.wasAbsent() && isUnreportedMount(parent, name)) {
@@ -77,15 +80,18 @@ public final class Mounts {
     return base;
   }
 
+  /** Returns whether an interrupted command has left a mount that no job has asked for. */
   private static boolean isUnreportedMount(Directory parent, String name) {
     try (LockedWorkspace workspace = LockedWorkspace.lockChild(parent, name)) {
-      return workspace != null
-          && isMount(workspace)
-          && workspace.getMetadata().findStatus(Layout.UNREPORTED_MOUNT) != null;
+      if (workspace == null || !isMount(workspace)) {
+        return false;
+      }
+      return workspace.getMetadata().findStatus(Layout.UNREPORTED_MOUNT) != null
+          || (workspace.recoverState() instanceof WorkspaceState state && state.generation() == TEMPORARY_GENERATION);
     }
   }
 
-  private static boolean isMount(LockedWorkspace workspace) {
+private static boolean isMount(LockedWorkspace workspace) {
     return workspace.getRoot().getStatus().isMountRoot() && workspace.isMount();
   }
 
@@ -151,7 +157,8 @@ public final class Mounts {
         return;
       }
       // Only a request to mount brings back what the directory held before a reboot.
-      byte[] state = encodeState(new Base(Changeset.GENESIS_ID, 0L));
+      byte[] state = encodeState(new Base(Changeset.GENESIS_ID, 0L), TEMPORARY_GENERATION);
+parent.beginCommit();
       while (!attachMount(
           parent, target, () -> mounter.attachMount(Changeset.GENESIS, Map.of(), state))) {
         removeMount(repository, parent, target, discardsLocalData, mounter);
@@ -176,8 +183,8 @@ public final class Mounts {
     }
   }
 
-  private static byte[] encodeState(Base base) {
-    return WorkspaceState.of(base, List.of(RepositoryPath.ROOT), WorkspaceState.createGeneration())
+  private static byte[] encodeState(Base base, long generation) {
+return WorkspaceState.of(base, List.of(RepositoryPath.ROOT), generation)
         .encode();
   }
 

@@ -156,13 +156,9 @@ public final class Updater {
           || Stream.of(plan.outgoing, plan.incoming, plan.merged)
               .flatMap(files -> files.keySet().stream())
               .anyMatch(IgnoreRules::isIgnoreFile)) {
-        List<RepositoryPath> newFiles =
-            WorkspaceScanner.markIgnoredFiles(workspace, state, () -> repository);
-        Set<RepositoryPath> addedFiles = Set.copyOf(PathMarks.ADDED.readPaths(workspace));
-        PathMarks.FORCED.addPaths(
-            workspace, newFiles.stream().filter(addedFiles::contains).toList());
-        newFileListener.accept(newFiles);
-      }
+        newFileListener.accept(WorkspaceScanner.markIgnoredFiles(workspace, state, () -> repository));
+
+}
       Set<RepositoryPath> conflictPaths =
           applyMoves(PathMarks.readConflictPaths(workspace, state), moves);
       conflictPaths.addAll(plan.conflictPaths);
