@@ -134,7 +134,8 @@ public final class WorkspaceMarks {
   }
 
   /**
-   * Follows a new base, before which {@code paths} were new files. Forces the added ones that it ignores. Its outcome stands in any case.
+   * Follows a new base, before which {@code paths} were new files. Forces the added ones that it
+   * ignores. Its outcome stands in any case.
    */
   void reviewNewFiles(List<RepositoryPath> paths) {
     try {
@@ -146,7 +147,8 @@ public final class WorkspaceMarks {
                       .skippedPaths());
       Set<RepositoryPath> addedPaths = Set.copyOf(PathMarks.ADDED.readPaths(locked));
       List<RepositoryPath> ignoredPaths = paths.stream().filter(skipped::contains).toList();
-      PathMarks.FORCED.addPaths(locked, ignoredPaths.stream().filter(addedPaths::contains).toList());
+      PathMarks.FORCED.addPaths(
+          locked, ignoredPaths.stream().filter(addedPaths::contains).toList());
       newlyIgnoredPaths = ignoredPaths.stream().filter(path -> !addedPaths.contains(path)).toList();
     } catch (PitonException | SystemCallException | WorkspaceException _) {
       newlyIgnoredPaths = List.of();

@@ -1,18 +1,17 @@
 package dev.piton.systemtests.mount;
 
-import dev.piton.workspace.state.Base;
-import dev.piton.model.Changeset;
-import dev.piton.model.RepositoryPath;
-import dev.piton.workspace.state.WorkspaceState;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.io.FileOperations;
+import dev.piton.model.Changeset;
+import dev.piton.model.RepositoryPath;
 import dev.piton.systemtests.harness.MountSupport;
 import dev.piton.systemtests.harness.Polling;
 import dev.piton.systemtests.harness.Processes;
 import dev.piton.systemtests.harness.RunningCommand;
 import dev.piton.systemtests.harness.TestCluster;
+import dev.piton.workspace.state.Base;
+import dev.piton.workspace.state.WorkspaceState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -162,7 +161,8 @@ class MountRebootTest {
     job.runScript("piton mount src --rev 0");
     Files.write(
         job.getHome().resolve("state"),
-        WorkspaceState.of(new Base(Changeset.GENESIS_ID, 0L), List.of(RepositoryPath.ROOT), 1).encode());
+        WorkspaceState.of(new Base(Changeset.GENESIS_ID, 0L), List.of(RepositoryPath.ROOT), 1)
+            .encode());
     job.runScript("cp state src/.piton/state");
 
     assertThat(job.runScript("piton mount src >&2; cat src/app/file")).isEqualTo("base");

@@ -87,11 +87,12 @@ public final class Mounts {
         return false;
       }
       return workspace.getMetadata().findStatus(Layout.UNREPORTED_MOUNT) != null
-          || (workspace.recoverState() instanceof WorkspaceState state && state.generation() == TEMPORARY_GENERATION);
+          || (workspace.recoverState() instanceof WorkspaceState state
+              && state.generation() == TEMPORARY_GENERATION);
     }
   }
 
-private static boolean isMount(LockedWorkspace workspace) {
+  private static boolean isMount(LockedWorkspace workspace) {
     return workspace.getRoot().getStatus().isMountRoot() && workspace.isMount();
   }
 
@@ -158,7 +159,7 @@ private static boolean isMount(LockedWorkspace workspace) {
       }
       // Only a request to mount brings back what the directory held before a reboot.
       byte[] state = encodeState(new Base(Changeset.GENESIS_ID, 0L), TEMPORARY_GENERATION);
-parent.beginCommit();
+      parent.beginCommit();
       while (!attachMount(
           parent, target, () -> mounter.attachMount(Changeset.GENESIS, Map.of(), state))) {
         removeMount(repository, parent, target, discardsLocalData, mounter);
@@ -184,8 +185,7 @@ parent.beginCommit();
   }
 
   private static byte[] encodeState(Base base, long generation) {
-return WorkspaceState.of(base, List.of(RepositoryPath.ROOT), generation)
-        .encode();
+    return WorkspaceState.of(base, List.of(RepositoryPath.ROOT), generation).encode();
   }
 
   /** A mount's metadata is tested first, since its listing may need the server. */

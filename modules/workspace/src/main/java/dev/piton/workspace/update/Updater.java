@@ -156,9 +156,9 @@ public final class Updater {
           || Stream.of(plan.outgoing, plan.incoming, plan.merged)
               .flatMap(files -> files.keySet().stream())
               .anyMatch(IgnoreRules::isIgnoreFile)) {
-        newFileListener.accept(WorkspaceScanner.markIgnoredFiles(workspace, state, () -> repository));
-
-}
+        newFileListener.accept(
+            WorkspaceScanner.markIgnoredFiles(workspace, state, () -> repository));
+      }
       Set<RepositoryPath> conflictPaths =
           applyMoves(PathMarks.readConflictPaths(workspace, state), moves);
       conflictPaths.addAll(plan.conflictPaths);
