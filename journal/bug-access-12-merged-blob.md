@@ -15,3 +15,5 @@
 **Test.** `PolicyTest`.
 
 **Follow-up.** An independent tester of these fixes (a model) found that a conflict also names results of clean merges (faccess-2). Those are now recorded if their change conflicts elsewhere, or a later draft of the stack may; that costs one more write for each such lower draft. A clean result can be the one that removed the secret, so a redaction skips a merged blob that the tip has.
+
+That covered the clean merges of stacks that never conflicted, also the one that removed the secret, as another independent tester (a model) found (flate-3). A link now counts only once a conflict has named its blob, which costs each conflict a second write. `unredact` of a covered blob makes it readable.

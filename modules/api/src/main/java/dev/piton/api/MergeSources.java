@@ -55,6 +55,18 @@ public record MergeSources(BlobId merged, List<BlobId> sources) {
     return true;
   }
 
+  /**
+   * Returns the record that a conflict has named {@code merged}, which only then is covered. It is
+   * a link to itself, and may follow the upload.
+   */
+  public static MergeSources ofDisclosure(BlobId merged) {
+    return new MergeSources(merged, List.of(merged));
+  }
+
+  public boolean isDisclosure() {
+    return sources.equals(List.of(merged));
+  }
+
   public void writeTo(Encoder encoder) {
     encoder
         .writeDigest(merged.digest())

@@ -93,6 +93,7 @@ final class AppliedChange {
   /** {@code subject} names the change, and {@code draft} is null unless that is a draft's. */
   ConflictException createConflictError(
       String subject, ChangesetId onto, @Nullable ChangesetId draft) {
+    content.recordDisclosures(conflicts);
     List<ConflictException.Conflict> details =
         listMergedVersions().stream().map(MergedFile::toConflict).toList();
     String paths =

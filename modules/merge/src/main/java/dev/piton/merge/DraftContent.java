@@ -18,7 +18,9 @@ import dev.piton.query.read.BlobPrefetcher;
 import java.io.ByteArrayInputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,7 @@ final class DraftContent implements MergeContent {
   private final Caller caller;
   private final List<StoredObject> batch = new ArrayList<>();
   private final List<MergeSources> unrecordedMerges = new ArrayList<>();
+  private final Set<BlobId> mergedBlobs = new HashSet<>();
   private long batchBytes;
   private boolean hasLaterDraft;
   private boolean canRecord = true;
@@ -74,7 +77,9 @@ final class DraftContent implements MergeContent {
         sources.add(file.blob().id());
       }
     }
-    unrecordedMerges.add(new MergeSources(new BlobId(Digest.compute(content)), sources));
+    BlobId merged = new BlobId(Digest.compute(content));
+    mergedBlobs.add(merged);
+    unrecordedMerges.add(new MergeSources(merged, sources));
     if (unrecordedMerges.size() == MergeSources.MAX_BATCH_COUNT) {
       recordMerges();
     }
@@ -91,6 +96,25 @@ final class DraftContent implements MergeContent {
     if (!hasLaterDraft) {
       unrecordedMerges.clear();
     }
+  }
+
+  /**
+   * Precedes the report of {@code conflicts}, so that a redaction covers the merges that it names.
+   */
+  void recordDisclosures(List<MergedFile> conflicts) {
+    for (MergedFile conflict : conflicts) {
+      FileMerge inputs = conflict.inputs();
+      for (TreeValue value :
+          Arrays.asList(inputs.base(), inputs.ours(), inputs.theirs(), conflict.value())) {
+        if (value instanceof TreeValue.File file && mergedBlobs.remove(file.blob().id())) {
+          unrecordedMerges.add(MergeSources.ofDisclosure(file.blob().id()));
+        }
+        if (unrecordedMerges.size() == MergeSources.MAX_BATCH_COUNT) {
+          recordMerges();
+        }
+      }
+    }
+    recordMerges();
   }
 
   private void recordMerges() {

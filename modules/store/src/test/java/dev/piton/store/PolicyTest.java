@@ -253,13 +253,16 @@ class PolicyTest extends ClusterTestBase {
         List.of(
             new MergeSources(
                 readme, List.of(new BlobId(Digest.compute("secret\n".getBytes(UTF_8)))))));
-    landOnTip(store, writeText("env", "3\n"));
+    MergeSources.RECORD.call(store, writer, List.of(MergeSources.ofDisclosure(readme)));
+    landOnTip(store, writeText("env", "3\n"), writeText("readme", "later"));
     assertThat(new String(store.readContent(merged), UTF_8)).contains("secret");
 
     redactTexts("secret\n");
 
     assertFailsWith(ErrorCode.REDACTED, () -> store.readObject(merged));
     assertThat(store.readContent(readme)).isEqualTo("public".getBytes(UTF_8));
+    PolicyService.UNREDACT.call(store, ADMIN, List.of(merged));
+    assertThat(store.readContent(merged)).isNotEmpty();
   }
 
   @Test
@@ -309,6 +312,10 @@ class PolicyTest extends ClusterTestBase {
             new MergeSources(
                 new BlobId(Digest.compute("cleaned".getBytes(UTF_8))),
                 List.of(new BlobId(Digest.compute(leaked.getBytes(UTF_8)))))));
+    MergeSources.RECORD.call(
+        store,
+        ADMIN,
+        List.of(MergeSources.ofDisclosure(new BlobId(Digest.compute("cleaned".getBytes(UTF_8))))));
     landOnTip(store, writeEnv.apply("cleaned"));
 
     redactTexts(leaked);
@@ -319,5 +326,25 @@ class PolicyTest extends ClusterTestBase {
     }
     assertThat(Blobs.readBytes(store, Lands.readFileAtMain(store, "env").blob()))
         .isEqualTo("cleaned".getBytes(UTF_8));
+  }
+
+  @Test
+  void redactionLeavesACleanMergeThatNoConflictNamed() {
+    String lines = "\na\nb\nc\nd\ne\nf\n";
+    ChangesetId base = landOnTip(store, writeText("env", "secret" + lines + "1"));
+    waitUntil(() -> PolicyChange.READ_BASE.call(store, ADMIN, true).supportsApply());
+    ChangesetId lower =
+        store.createDraft(ADMIN, createChange(base, writeText("env", "vault" + lines + "1")));
+    ChangesetId upper = store.createDraft(ADMIN, createChange(lower, writeText("readme", "text")));
+    ChangesetId onto = landOnTip(store, writeText("env", "secret" + lines + "2"));
+    Lands.landDraft(
+        store,
+        new DraftRewriter(store).rebaseDraft(ADMIN, upper, new Revision.Id(onto), List.of()));
+    BlobId cleaned = Lands.readFileAtMain(store, "env").blob().id();
+    landOnTip(store, writeText("env", "later"));
+
+    redactTexts("secret" + lines + "1", "secret" + lines + "2");
+
+    assertThat(store.readContent(cleaned)).isEqualTo(("vault" + lines + "2").getBytes(UTF_8));
   }
 }

@@ -75,7 +75,9 @@ final class Redactor {
             old,
             addBlobs(old, ids),
             id ->
-                scan.getTarget().mergedBlobs().contains(id) && !scan.getFoundBlobs().contains(id));
+                old.redactions().isRedacted(id)
+                    || (scan.getTarget().mergedBlobs().contains(id)
+                        && !scan.getFoundBlobs().contains(id)));
     Redactions added = next.subtract(old.redactions());
     logClient.getFence().announcePolicy(old.withRedactions(next));
     // Once this entry is applied, so is every land that was checked without the new list.
@@ -117,7 +119,8 @@ final class Redactor {
               + " is the empty file; a command that computed this id has probably failed");
     }
     Redactions added =
-        resolveObjects(old, addBlobs(old, ids), _ -> false).subtract(old.redactions());
+        resolveObjects(old, addBlobs(old, ids), old.redactions()::isRedacted)
+            .subtract(old.redactions());
     return new TipScan.Target(
         added,
         added.getBlobIds().stream()
@@ -179,18 +182,21 @@ final class Redactor {
         var _ = storage.getObjects().findBlob(id);
       }
     }
-    return old.withRedactions(resolveObjects(old, blobs, _ -> false));
+    return old.withRedactions(
+        resolveObjects(old, blobs, id -> old.redactions().isRedacted(id) && !ids.contains(id)));
   }
 
   /** Returns {@code old} itself unless a blob that arrived since shares a redacted chunk. */
   Policy releaseSharedChunks(Policy old) {
-    Redactions next = resolveObjects(old, old.redactions().getBlobIds(), _ -> false);
+    Redactions next =
+        resolveObjects(old, old.redactions().getBlobIds(), old.redactions()::isRedacted);
     return next.equals(old.redactions()) ? old : old.withRedactions(next);
   }
 
   /** Implements {@link MergeSources#RECORD}. */
   void recordMerges(List<MergeSources> merges) {
-    List<MergeSources> absent = merges.stream().filter(merge -> !hasBlob(merge.merged())).toList();
+    List<MergeSources> absent =
+        merges.stream().filter(merge -> merge.isDisclosure() || !hasBlob(merge.merged())).toList();
     if (!absent.isEmpty() && logClient.getClusterVersion() >= ClusterVersion.V8) {
       LogClient.awaitApplied(
           logClient.proposeEntry(new RecordMergesCommand(absent), null), LogClient.COMMIT_TIMEOUT);
@@ -209,18 +215,13 @@ final class Redactor {
     }
   }
 
-  /**
-   * Each of {@code blobs} covers those of its merged blobs that {@code old} did, or {@code isAdded}
-   * accepts.
-   */
-  private Redactions resolveObjects(Policy old, Set<BlobId> blobs, Predicate<BlobId> isAdded) {
+  /** Each of {@code blobs} covers those of its merged blobs that {@code isCovered} accepts. */
+  private Redactions resolveObjects(Policy old, Set<BlobId> blobs, Predicate<BlobId> isCovered) {
     Map<BlobId, List<BlobId>> coveredByBlob = new HashMap<>();
     blobs.forEach(blob ->
         coveredByBlob.put(
             blob,
-            Stream.concat(
-                    Stream.of(blob),
-                    listMergedBlobs(blob).stream().filter(isAdded.or(old.redactions()::isRedacted)))
+            Stream.concat(Stream.of(blob), listMergedBlobs(blob).stream().filter(isCovered))
                 .toList()));
     Map<BlobId, List<ObjectId>> parts =
         resolveParts(
@@ -237,7 +238,10 @@ final class Redactor {
     return new Redactions(objectsByBlob, old.redactions().getCleanSequence());
   }
 
-  /** Returns the merged blobs that derive from {@code blob}, also through others. */
+  /**
+   * Returns the merged blobs that derive from {@code blob}, also through others, and that a
+   * conflict has named.
+   */
   private List<BlobId> listMergedBlobs(BlobId blob) {
     List<BlobId> covered = new ArrayList<>(List.of(blob));
     Set<BlobId> seen = new HashSet<>(covered);
@@ -246,7 +250,11 @@ final class Redactor {
           .filter(seen::add)
           .forEach(covered::add);
     }
-    return covered.subList(1, Math.min(covered.size(), MAX_COVERED_COUNT));
+    return covered.stream()
+        .limit(MAX_COVERED_COUNT)
+        .skip(1)
+        .filter(merged -> storage.getPolicies().listMergedBlobs(merged).contains(merged))
+        .toList();
   }
 
   /**
