@@ -10,6 +10,9 @@
 
 **Rejected.** Moving them to `query` would let two long logs shut out every small `show`.
 
-**Cost.** A host of 256 MiB writes about four patches of several MB at once. Not measured.
+**A first version was a regression** (flimits-2), which an independent tester of these fixes (a model) found: four slow readers held all result memory with batches of 4 MiB.
+Outside `query`, a batch now has 256 KiB (`PatchMemoryTest`).
+
+**Cost.** An uncached `show` takes one upstream request for each 256 KiB. A host of 256 MiB writes about 40 large patches of files of 50 KB at once. Not measured.
 
 **Test.** `HostedPatchTest.concurrentPatchesAndTheirSummariesFitInHost`.

@@ -13,7 +13,7 @@
 - `ObjectDiff` merges two `DirectoryCursor`s, and keeps the trees of 16 ancestors at most.
 - `DigestFilter` becomes a Bloom filter at 1/16 of the heap. A false positive only keeps an object loose, as before.
 
-Nothing stored changes, so a store in a restart loop needs only the new program.
+Nothing stored changes, so a store in a restart loop needs only the new program. One of 512 MiB that 0.7.0 had ended in a compaction completed it after the upgrade.
 
 **Rejected.** Counting whole paths alone would write a set of packs for every three such drafts, and each read searches the sets.
 

@@ -17,7 +17,7 @@ Five lands a second in a directory of 300,000 files stopped every Git fetch.
 - `GitTreeEditor` counts bytes during an edit, and leaves a changeset that does not fit to `TreeDerivation`.
 - A parsed tree's estimated size includes its names.
 
-The ids and records are unchanged, so a store in a restart loop needs only the new program.
+The ids and records are unchanged, so a store in a restart loop needs only the new program. One that 0.7.0 had ended with the script's drafts kept running after the upgrade.
 
 **Rejected.** Hashing the shards in their own order is wrong: Git sorts a directory as if a slash followed its name, and escaped names anywhere.
 A budget alone would still fail on a directory that exceeds the heap.

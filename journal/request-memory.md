@@ -85,7 +85,7 @@ Sizes are fractions of the heap.
 | `upload` | 1/4 | Up to 4 MiB for each upload of a blob |
 | `comparison` | 1/8 | Contents above 256 KiB that a patch, a merge or a search for renames compares. Also the paths and trees of a rebase or a revert, above 4 MiB: about 1.5 KB for each file with a path of 90 characters, including those of `onto` that it searches for renames or finds in a moved directory. A comparison above the budget runs alone, and one above 3/4 of the heap is a 413. A merge that holds memory for its paths and finds none for its contents gets the 429 without a wait |
 | `response`, `miss`, `large` | 1/8 each | The objects of streamed responses |
-| `chunk`, `miss_chunk`; `large_chunk` | 3/32 each; 3/16 | Since 0.8.0: 3 MiB more for each response while it streams objects of 512 KiB or more |
+| `chunk`, `miss_chunk`; `large_chunk`; `plain_chunk` | 3/32 each; 3/16; 1/4 | Since 0.8.0: 3 MiB, or in the last 2 MiB, more for each response while it streams objects of 512 KiB or more |
 | `waiting` | 1/4 | Since 0.8.0: the buffers of responses that wait without their reservation |
 | `result` | 1/8 | Pages, blames and the responses of the binary protocol, above 64 KiB |
 | `plan` | 1/8 | The same for a large response, such as the list of a Git pack's objects |

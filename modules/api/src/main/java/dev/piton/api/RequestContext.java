@@ -71,6 +71,11 @@ public interface RequestContext {
     return false;
   }
 
+  /** Returns whether the request may hold megabytes without a charge, as a query's slot allows. */
+  default boolean hasSlotMemory() {
+    return true;
+  }
+
   /** Returns the subject among whom capacity is shared; empty outside a request. */
   default String getSubject() {
     return "";

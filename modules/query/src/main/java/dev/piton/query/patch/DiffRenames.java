@@ -72,13 +72,13 @@ public final class DiffRenames {
       BlobPrefetcher.reserveBatchMemory(
           candidates.values().stream()
               .mapToLong(file -> requireNonNullElse(file.oldValue(), file.newValue()).sizeBytes())
-              .sum(),
+              .summaryStatistics(),
           heldBytes);
     }
     DiffRenames renames = new DiffRenames(heldBytes);
     TreeRenames.detectRenames(
             List.copyOf(candidates.values()),
-            order -> new BlobPrefetcher(repository, order)::readBytes)
+            order -> BlobPrefetcher.ofReservedMemory(repository, order)::readBytes)
         .forEach((source, target) -> {
           Difference deletion = requireNonNull(candidates.get(source));
           if (!isReplacedSymlink(deletion, candidates.higherKey(source))) {

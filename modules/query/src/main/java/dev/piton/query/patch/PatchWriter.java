@@ -85,10 +85,10 @@ public final class PatchWriter {
               .summaryStatistics();
       // A pair is decoded before its comparison has any memory, and a small one never gets any.
       BlobPrefetcher.reserveBatchMemory(
-          sizes.getSum(),
+          sizes,
           renames.getHeldBytes() + Math.min(4 * sizes.getMax(), 2L * Limits.MAX_OBJECT_BYTES));
       BlobPrefetcher blobs =
-          new BlobPrefetcher(
+          BlobPrefetcher.ofReservedMemory(
               repository,
               files.stream()
                   .filter(file -> !Objects.equals(file.oldValue(), file.newValue()))

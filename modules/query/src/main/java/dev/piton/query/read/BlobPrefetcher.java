@@ -14,6 +14,7 @@ import dev.piton.model.TreeValue;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -25,12 +26,17 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BlobPrefetcher {
   private static final int BATCH_BYTES = 4 << 20;
+
+  /** A patch holds its batch while its client reads, so few batches of the full size would fit. */
+  private static final int CHARGED_BATCH_BYTES = 256 << 10;
+
   private static final int BATCH_BLOB_COUNT = 2048;
 
   private final Repository repository;
   private final List<BlobRef> order;
   private final Map<ObjectId, StoredObject> batch = new HashMap<>();
   private int nextIndex;
+  private int batchBytes = BATCH_BYTES;
 
   /** Values without content are ignored. */
   public BlobPrefetcher(Repository repository, Stream<@Nullable TreeValue> order) {
@@ -45,16 +51,32 @@ public final class BlobPrefetcher {
   }
 
   /**
-   * Waits until the request may hold a batch of {@code totalBytes} of blobs beside {@code
+   * Waits until the request may hold a batch of the blobs with {@code sizes} beside {@code
    * otherBytes}. A query's slot covers that, but hundreds of other requests may run at once.
    */
-  public static void reserveBatchMemory(long totalBytes, long otherBytes) {
+  public static void reserveBatchMemory(LongSummaryStatistics sizes, long otherBytes) {
     RequestContext context = RequestContext.getCurrent();
-    long sizeBytes = otherBytes + Math.min(totalBytes, BATCH_BYTES + Limits.MAX_OBJECT_BYTES);
+    long sizeBytes =
+        otherBytes
+            + Math.min(
+                sizes.getSum(),
+                getChargedBatchBytes() + Math.clamp(sizes.getMax(), 0, Limits.MAX_OBJECT_BYTES));
     context.computeWithMemory(() -> {
       context.holdMemory(sizeBytes);
       return sizeBytes;
     });
+  }
+
+  /** Returns a prefetcher whose batches {@link #reserveBatchMemory} covers. */
+  public static BlobPrefetcher ofReservedMemory(
+      Repository repository, Stream<@Nullable TreeValue> order) {
+    BlobPrefetcher prefetcher = new BlobPrefetcher(repository, order);
+    prefetcher.batchBytes = getChargedBatchBytes();
+    return prefetcher;
+  }
+
+  private static int getChargedBatchBytes() {
+    return RequestContext.getCurrent().hasSlotMemory() ? BATCH_BYTES : CHARGED_BATCH_BYTES;
   }
 
   /** Returns the whole verified content. The caller bounds the blob's size. */
@@ -74,7 +96,7 @@ public final class BlobPrefetcher {
     nextIndex += distance;
     Set<BlobId> ids = new LinkedHashSet<>();
     long sizeBytes = 0;
-    while (nextIndex < order.size() && sizeBytes < BATCH_BYTES && ids.size() < BATCH_BLOB_COUNT) {
+    while (nextIndex < order.size() && sizeBytes < batchBytes && ids.size() < BATCH_BLOB_COUNT) {
       BlobRef blob = order.get(nextIndex++);
       sizeBytes += ids.add(blob.id()) ? blob.sizeBytes() : 0;
     }

@@ -55,6 +55,7 @@ public final class AdmissionController implements AutoCloseable {
   private final MemoryBudget missMemory;
   private final MemoryBudget largeMemory;
   private final MemoryBudget chunkMemory;
+  private final MemoryBudget plainChunkMemory;
   private final MemoryBudget missChunkMemory;
   private final MemoryBudget largeChunkMemory;
   private final MemoryBudget waitingMemory;
@@ -104,6 +105,8 @@ public final class AdmissionController implements AutoCloseable {
     uploadMemory = createOvercommittedBudget("upload", requestBytes);
 
     chunkMemory = createChunkBudget("chunk", 3 * responseBytes / 4);
+    // Each reservation of a class can have a grant, so slow readers do not wait for turns.
+    plainChunkMemory = createChunkBudget("plain_chunk", 2 * responseBytes);
     missChunkMemory = createChunkBudget("miss_chunk", 3 * responseBytes / 4);
     largeChunkMemory = createChunkBudget("large_chunk", 3 * responseBytes / 2);
     waitingMemory = createOvercommittedBudget("waiting", requestBytes);
@@ -130,6 +133,7 @@ public final class AdmissionController implements AutoCloseable {
             missMemory,
             largeMemory,
             chunkMemory,
+            plainChunkMemory,
             missChunkMemory,
             largeChunkMemory,
             waitingMemory,
@@ -162,7 +166,7 @@ public final class AdmissionController implements AutoCloseable {
   private MemoryBudget createChunkBudget(String name, long capacityBytes) {
     HeapPool.Share share =
         pool.addOvercommittedShare(
-            Math.max(capacityBytes, HeapPool.GUARANTEED_DIVISOR * ChunkMemory.SIZE_BYTES));
+            Math.max(capacityBytes, HeapPool.GUARANTEED_DIVISOR * ChunkMemory.MAX_BYTES));
     return new MemoryBudget(name, capacityBytes, capacityBytes, share, limits, budgetDispatcher);
   }
 
@@ -325,6 +329,10 @@ public final class AdmissionController implements AutoCloseable {
     return requestClass.isMiss()
         ? missChunkMemory
         : requestClass == RequestClass.LARGE ? largeChunkMemory : chunkMemory;
+  }
+
+  MemoryBudget getPlainChunkMemory() {
+    return plainChunkMemory;
   }
 
   MemoryBudget getWaitingMemory() {

@@ -10,7 +10,11 @@ import org.jspecify.annotations.Nullable;
  * waits for a slot or a reservation, so none deadlocks. For the request's own thread.
  */
 final class ChunkMemory {
-  static final long SIZE_BYTES = 3 << 20;
+  /** A cached chunk that is decoded and written. */
+  static final long PLAIN_BYTES = 2 << 20;
+
+  /** A miss also holds its window, and a checkout the chunks that it decodes ahead. */
+  static final long MAX_BYTES = 3 << 20;
 
   private static final Duration TURN = Duration.ofSeconds(1);
 
@@ -32,8 +36,8 @@ final class ChunkMemory {
 
   void requestMemory() {
     if (heldBudget == null && !isNeeded) {
-      MemoryBudget budget = controller.getChunkMemory(request.getRequestClass());
-      isNeeded = !budget.tryReserve(request, SIZE_BYTES);
+      MemoryBudget budget = getBudget();
+      isNeeded = !budget.tryReserve(request, getSizeBytes());
       if (!isNeeded) {
         beginTurn(budget);
       }
@@ -54,12 +58,26 @@ final class ChunkMemory {
   void awaitTurn() {
     if (isNeeded) {
       isNeeded = false;
-      MemoryBudget budget = controller.getChunkMemory(request.getRequestClass());
-      budget.reserveBytes(request, SIZE_BYTES);
+      MemoryBudget budget = getBudget();
+      budget.reserveBytes(request, getSizeBytes());
       beginTurn(budget);
     } else if (isWaitDue()) {
       releaseMemory();
     }
+  }
+
+  private boolean isPlain() {
+    return !request.getRequestClass().isMiss() && !request.hasHeartbeats();
+  }
+
+  private long getSizeBytes() {
+    return isPlain() ? PLAIN_BYTES : MAX_BYTES;
+  }
+
+  private MemoryBudget getBudget() {
+    return isPlain()
+        ? controller.getPlainChunkMemory()
+        : controller.getChunkMemory(request.getRequestClass());
   }
 
   private void beginTurn(MemoryBudget budget) {

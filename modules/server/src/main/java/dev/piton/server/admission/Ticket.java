@@ -193,6 +193,16 @@ public final class Ticket implements RequestContext {
     heartbeatSender = sender;
   }
 
+  /** Returns whether the request is a checkout or a Git fetch. */
+  boolean hasHeartbeats() {
+    return heartbeatSender != null;
+  }
+
+  @Override
+  public boolean hasSlotMemory() {
+    return requestClass == RequestClass.QUERY;
+  }
+
   boolean waitsInTurn() {
     return heartbeatSender != null && requestClass == RequestClass.LARGE;
   }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.api.RestartException;
 import dev.piton.model.ErrorCode;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -123,7 +124,7 @@ class ResponseMemoryTest {
                 ticket.awaitCapacity();
                 continue;
               }
-              assertThat(readReservedBytes("chunk")).isBetween(ChunkMemory.SIZE_BYTES, 24 * MIB);
+              assertThat(readReservedBytes("chunk")).isBetween(ChunkMemory.MAX_BYTES, 24 * MIB);
               startedCount.addAndGet(hasStarted ? 0 : 1);
               hasStarted = true;
               ticket.recordResponseProgress(1);
@@ -133,6 +134,26 @@ class ResponseMemoryTest {
         });
 
     assertThat(requests).allMatch(request -> request.workResult.join().isEmpty());
+  }
+
+  @Test
+  void everyReaderOfACachedLargeFileGetsItsMemoryWithoutATurn() {
+    for (int index = 0; index < 28; index++) {
+      FakeRequest request = new FakeRequest(BULK, "ci");
+      request.timeout = Duration.ofSeconds(5);
+      request.work =
+          ticket -> {
+            ticket.reserveResponseMemory(MIB);
+            var _ = ticket.deferWaits();
+            ticket.expectLargeObjects();
+            ticket.awaitCapacity();
+          };
+      requests.add(request);
+      controller.submitRequest(request);
+      assertThat(request.workResult.join()).isEmpty();
+    }
+
+    assertThat(readReservedBytes("plain_chunk")).isEqualTo(28 * ChunkMemory.PLAIN_BYTES);
   }
 
   private long readReservedBytes(String budget) {
