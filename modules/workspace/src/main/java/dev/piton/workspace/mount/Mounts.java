@@ -86,10 +86,13 @@ public final class Mounts {
       if (workspace == null || !isMount(workspace)) {
         return false;
       }
-      return workspace.getMetadata().findStatus(Layout.UNREPORTED_MOUNT) != null
-          || (workspace.recoverState() instanceof WorkspaceState state
-              && state.generation() == TEMPORARY_GENERATION);
-    }
+      if (workspace.getMetadata().findStatus(Layout.UNREPORTED_MOUNT) != null) {
+        return true;
+      }
+      WorkspaceState state = workspace.recoverState();
+      return state != null && state.generation() == TEMPORARY_GENERATION;
+
+}
   }
 
   private static boolean isMount(LockedWorkspace workspace) {
