@@ -91,8 +91,7 @@ public final class Mounts {
       }
       WorkspaceState state = workspace.recoverState();
       return state != null && state.generation() == TEMPORARY_GENERATION;
-
-}
+    }
   }
 
   private static boolean isMount(LockedWorkspace workspace) {
