@@ -31,25 +31,18 @@ import java.util.stream.Stream;
  * never replaces the bytes that it stood for. Not thread-safe.
  */
 final class FileEdits {
-  static final String REPLACEMENT_CHARACTER = "\ufffd";
+  private static final String REPLACEMENT_CHARACTER = "\ufffd";
   private static final int PATH_BATCH_COUNT = 500;
 
   private final Repository repository;
-  private final boolean hasShownReplacement;
 
   /** The files at each written path and copy source, in each changeset that has one. */
   private final Map<RepositoryPath, List<TreeValue.File>> existingFiles = new HashMap<>();
 
   /**
    * @param bases the changesets from which a written file can take its mode
-   * @param hasShownReplacement whether any result of this process has had U+FFFD
    */
-  FileEdits(
-      Repository repository,
-      List<ChangesetId> bases,
-      List<Arguments> edits,
-      boolean hasShownReplacement) {
-    this.hasShownReplacement = hasShownReplacement;
+  FileEdits(Repository repository, List<ChangesetId> bases, List<Arguments> edits) {
     this.repository = repository;
     edits.stream()
         .filter(edit -> !edit.getFlag("delete"))
@@ -127,16 +120,13 @@ final class FileEdits {
     return listFiles(path).stream().anyMatch(file -> file.mode() == FileMode.SYMLINK);
   }
 
-  /**
-   * Once a result has had U+FFFD, the text may come from any file, so the source must have it too.
-   */
+  /** The text may come from any file, so U+FFFD is accepted only where the source has it too. */
   private byte[] encodeContent(RepositoryPath path, String content, List<TreeValue.File> sources) {
     if (content.contains(REPLACEMENT_CHARACTER)) {
       List<byte[]> originals = sources.stream().map(file -> readBytes(file.blob())).toList();
       if (!originals.stream().allMatch(FileEdits::isUtf8)
-          || (hasShownReplacement
-              && originals.stream()
-                  .noneMatch(bytes -> new String(bytes, UTF_8).contains(REPLACEMENT_CHARACTER)))) {
+          || originals.stream()
+              .noneMatch(bytes -> new String(bytes, UTF_8).contains(REPLACEMENT_CHARACTER))) {
         throw createLossError(path);
       }
     }
@@ -188,7 +178,8 @@ final class FileEdits {
     return createEditError(
         path,
         "has U+FFFD in its edit, which results show in place of bytes that are not UTF-8."
-            + " Use replace on the text around it, which keeps the other bytes");
+            + " Use replace on the text around it, which keeps the other bytes."
+            + " For a literal U+FFFD, propose the file without it, and add it with replace in a draft above");
   }
 
   private static PitonException createEditError(RepositoryPath path, String reason) {

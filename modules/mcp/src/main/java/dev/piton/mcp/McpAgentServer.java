@@ -22,8 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -46,9 +44,7 @@ public final class McpAgentServer implements AgentServer {
     try (InputStream resource = requireNonNull(getClass().getResourceAsStream("tools.json"))) {
       catalog = JsonMapper.shared().readValue(resource, Catalog.class);
     }
-    AtomicBoolean hasShownReplacement = new AtomicBoolean();
-    Map<String, Function<Arguments, Object>> handlers =
-        createHandlers(invocation, hasShownReplacement::get);
+    Map<String, Function<Arguments, Object>> handlers = createHandlers(invocation);
     LineTransport transport = new LineTransport(mapper, invocation.getStdout());
     McpServer.SyncSpecification<?> server =
         McpServer.sync(transport)
@@ -59,7 +55,7 @@ public final class McpAgentServer implements AgentServer {
             .capabilities(McpSchema.ServerCapabilities.builder().tools(false).build());
     for (McpSchema.Tool tool : catalog.tools) {
       Function<Arguments, Object> handler = requireNonNull(handlers.get(tool.name()));
-      server.toolCall(tool, (_, request) -> callTool(handler, request, hasShownReplacement));
+      server.toolCall(tool, (_, request) -> callTool(handler, request));
     }
     McpSyncServer running = server.build();
     // A read of standard input ignores the interrupt with which a signal cancels the command.
@@ -78,16 +74,13 @@ public final class McpAgentServer implements AgentServer {
     }
   }
 
-  private static Map<String, Function<Arguments, Object>> createHandlers(
-      Invocation invocation, BooleanSupplier hasShownReplacement) {
+  private static Map<String, Function<Arguments, Object>> createHandlers(Invocation invocation) {
     PitonClient client = invocation.getClient();
     SearchTools searches = new SearchTools(client);
     ReadTools reads = new ReadTools(client);
     WriteTools writes =
         new WriteTools(
-            client,
-            invocation.getVariable("PITON_AUTHOR").orElse(System.getProperty("user.name")),
-            hasShownReplacement);
+            client, invocation.getVariable("PITON_AUTHOR").orElse(System.getProperty("user.name")));
     return Map.of(
         "find", searches::findFiles,
         "search", searches::searchText,
@@ -102,9 +95,7 @@ public final class McpAgentServer implements AgentServer {
 
   /** A failure is a result too, so that the model can read it and react. */
   private static McpSchema.CallToolResult callTool(
-      Function<Arguments, Object> handler,
-      McpSchema.CallToolRequest request,
-      AtomicBoolean hasShownReplacement) {
+      Function<Arguments, Object> handler, McpSchema.CallToolRequest request) {
     JsonNode result;
     try {
       Arguments arguments =
@@ -116,12 +107,8 @@ public final class McpAgentServer implements AgentServer {
           Json.MAPPER.valueToTree(
               Failure.of(e.getCode().getWireName(), String.valueOf(e.getMessage()), Map.of()));
     }
-    String text = result.toString();
-    if (text.contains(FileEdits.REPLACEMENT_CHARACTER)) {
-      hasShownReplacement.set(true);
-    }
     return McpSchema.CallToolResult.builder()
-        .addTextContent(text)
+        .addTextContent(result.toString())
         .structuredContent(Json.MAPPER.treeToValue(result, Map.class))
         .isError(result.has("error"))
         .build();

@@ -21,12 +21,11 @@ import dev.piton.model.PitonException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The tools that create, rebase and land drafts. Thread-safe. */
-record WriteTools(PitonClient client, String defaultAuthor, BooleanSupplier hasShownReplacement) {
+record WriteTools(PitonClient client, String defaultAuthor) {
   private static final int MAX_LISTED_COUNT = 100;
 
   private record Draft(ChangesetId changeset) {}
@@ -45,8 +44,7 @@ record WriteTools(PitonClient client, String defaultAuthor, BooleanSupplier hasS
     }
     ChangesetId base = revision.resolveId(client);
     List<Arguments> edits = arguments.getObjects("files");
-    FileEdits parser =
-        new FileEdits(client, List.of(base), edits, hasShownReplacement.getAsBoolean());
+    FileEdits parser = new FileEdits(client, List.of(base), edits);
     List<FileEdit> files =
         edits.stream()
             .map(edit ->
@@ -105,7 +103,7 @@ record WriteTools(PitonClient client, String defaultAuthor, BooleanSupplier hasS
                 Stream.of(onto.resolveId(client)))
             .distinct()
             .toList();
-    FileEdits parser = new FileEdits(client, sides, edits, hasShownReplacement.getAsBoolean());
+    FileEdits parser = new FileEdits(client, sides, edits);
     return edits.stream()
         .map(edit ->
             new Resolution(

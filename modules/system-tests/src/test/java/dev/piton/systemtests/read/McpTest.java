@@ -320,19 +320,6 @@ class McpTest {
   }
 
   @Test
-  void newFileMayHaveAReplacementCharacterThatNoResultHasShown() {
-    String input =
-        """
-        {"jsonrpc":"2.0","id":1,"method":"initialize","params":{"protocolVersion":"2025-06-18","capabilities":{},"clientInfo":{"name":"sh","version":"1"}}}
-        {"jsonrpc":"2.0","id":2,"method":"tools/call","params":{"name":"propose","arguments":{"base":"%s","message":"Add","files":[{"path":"literal","content":"\\ufffd"}]}}}
-        """
-            .formatted(cluster.getApi().readTip());
-
-    assertThat(cluster.createCommand("mcp").withInput(input).runSuccessfully().getStdout())
-        .contains("\"isError\":false");
-  }
-
-  @Test
   void textBecomesNoSymlinkTarget() {
     String base = landFile("link/a", "symlink", "docs/a.md".getBytes(UTF_8));
     assertThat(callTool("read", "{\"path\": \"link/a\"}").get("mode").asString())
