@@ -12,4 +12,4 @@
 
 **Cost.** None yet.
 
-**Test.** `known-bugs/clients/lost_base_lands_ignored_secret.py`, which is expected to fail.
+**Test.** `known-bugs/lost_base_lands_ignored_secret.py`, which is expected to fail.
