@@ -26,6 +26,8 @@ Uniting the policies of both forks would bring back redactions that production h
 **A regression (fstores-2),** found by an independent tester of this fix (a model). A leader of 0.7.0 uploads the policy again without its new fields, so the next leader of 0.8.0 forked. A later leader of 0.7.0 continued the original,
 and a restore took the stale fork. Policies are now compared by what both releases keep, and nothing forks below cluster version 8: the backup fails with an infinite lag instead. `policyThatAnEarlierReleaseUploadedAgainCausesNoFork` shows the first part.
 
+The same tester found that a loss of over 256 segments left no shared land, so `--to-sequence` needed `--history` (fstores-3). A binary search over the older segments now follows; `sharedSequencesStayWithinReachAfterALongLoss` tests it.
+
 **Cost.** A new leader reads one more listing and three more objects, and takes a read index. An idle cluster whose bucket ends with a checkpoint uploads another after each election.
 The objects `tips/` and `fork/point` are new; 0.7.0 ignores them, and lists a fork as a second history. Speed was not measured.
 

@@ -1,5 +1,6 @@
 package dev.piton.store;
 
+import static dev.piton.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.api.Policy;
@@ -138,5 +139,25 @@ class ArchiveForkTest extends ArchiveTestBase {
     waitUntilArchived();
 
     assertThat(listKeys("histories/")).hasSize(1);
+  }
+
+  @Test
+  void sharedSequencesStayWithinReachAfterALongLoss() throws IOException {
+    landFiles(2);
+    waitUntilArchived();
+    List<byte[]> sharedEntries = cluster.getCommittedEntries();
+    for (int round = 0; round < 30; round++) { // A segment has at most five entries.
+      landFiles(1);
+      for (int index = 0; index < 50; index++) {
+        cluster.getLeader().commitEmptyEntry();
+      }
+    }
+    waitUntil(() -> listKeys("/log/").size() > 300);
+    restartWithEntries(sharedEntries, null);
+    landFiles(1);
+    cluster.droppedEntryCount = cluster.getCommittedEntries().size();
+    waitUntilArchived();
+
+    assertRestoresAgreeWithLeader();
   }
 }

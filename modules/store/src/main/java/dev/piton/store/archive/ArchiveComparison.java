@@ -181,6 +181,9 @@ final class ArchiveComparison {
 
   /** Returns the last land that the bucket is known to share with the leader's main. */
   ArchivedHistory.ForkPoint readForkPoint() throws IOException {
+    if (lastSharedLand == null && segments.size() == MAX_SEGMENT_COUNT) {
+      searchOlderSegments();
+    }
     if (lastSharedLand != null) {
       return lastSharedLand;
     }
@@ -188,6 +191,33 @@ final class ArchiveComparison {
     return isOnMain(earlier.changeset(), earlier.sequence())
         ? earlier
         : ArchivedHistory.ForkPoint.NONE;
+  }
+
+  /** A binary search, since every shared land precedes every lost one. */
+  private void searchOlderSegments() throws IOException {
+    List<ArchivedHistory.Segment> newestFirst = new ArrayList<>();
+    history.visitSegments(newestFirst::add);
+    ArchivedHistory.ForkPoint newestShared = null;
+    int low = MAX_SEGMENT_COUNT;
+    int high = newestFirst.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      lastSharedLand = null;
+      hasSeenLand = false;
+      int end = middle;
+      while (!hasSeenLand && end < Math.min(high, middle + MAX_SEGMENT_COUNT)) {
+        compareSegment(newestFirst.get(end++));
+      }
+      if (lastSharedLand != null) {
+        newestShared = lastSharedLand;
+      }
+      if (lastSharedLand != null || (!hasSeenLand && end == high)) {
+        high = middle;
+      } else {
+        low = end;
+      }
+    }
+    lastSharedLand = newestShared;
   }
 
   ArchivedHistory.Checkpoint getCheckpoint() {
