@@ -535,3 +535,125 @@ One file for each bug: who found it, its cause, the fix, what that cost, and its
 - [O25. An upgrade after a rollback to 0.2.0 stops a majority of the stores](bug-o25-upgrade-after-rollback.md)
 - [O26. A store starts as an empty cluster after an interrupted `restore --config`](bug-o26-interrupted-restore.md)
 - [O27. A rejected restore blocks the start that it advises](bug-o27-rejected-restore-blocks-start.md)
+- [access-1, access-7. A read in progress, and a mount without its helper, deliver a redacted blob](bug-access-1-redaction-during-a-read.md)
+- [access-11, adoption-3, access-14, adoption-8, operator-3. A restore undoes changes of the policy](bug-access-11-restored-policy.md)
+- [access-12, R7, access-15. A redaction misses a conflict's blob, and blocks a cleaned large file](bug-access-12-merged-blob.md)
+- [access-13. A mount reads new files after its token is revoked](bug-access-13-mount-outlives-revocation.md)
+- [access-16, access-17, access-19, access-23. The audit log omits requests and targets, and holds a token](bug-access-16-audit-log.md)
+- [access-2, access-3, access-21. A subject changes another's draft and is not named](bug-access-2-forged-attribution.md)
+- [access-4. Any local user reads a node's files](bug-access-4-readable-data-directory.md)
+- [access-5, access-22, review_leads-8. Running requests escape the rule for new ones](bug-access-5-running-requests.md)
+- [access-6. A redacted blob that is also a message](bug-access-6-redacted-message.md)
+- [access-8, access-9, access-10, access-20, assumptions-9, public_reports-9, public_reports-10, public_reports-11. The OIDC exchange chooses the wrong rule, key or time](bug-access-8-oidc-exchange.md)
+- [adoption-15. After a restore, the queue lands a reverted change again](bug-adoption-15-restore-reopens-draft.md)
+- [adoption-7. The migration as typed drops the tags of release branches](bug-adoption-7-migration-tags.md)
+- [adoption-9. The GitHub recipe serves the monorepo for another repository](bug-adoption-9-insteadof-prefix.md)
+- [assumptions-1, assumptions-5, assumptions-6. A restore takes a short reply for the end of the log](bug-assumptions-1-restore-trusts-a-short-listing.md)
+- [assumptions-2, assumptions-3, store_leads-13, R14, R47. An unreadable object of the bucket is never repaired or reported](bug-assumptions-2-unreadable-object.md)
+- [checkouts-1, leads-8. `--keep-ignored` applies the wrong ignore files](bug-checkouts-1-summarized-ignore-file.md)
+- [checkouts-12. With only `bin/piton`, `checkout --glob GLOB DIR` fails](bug-checkouts-12-glob-before-directory.md)
+- [checkouts-13. A probe deletes a tracked file](bug-checkouts-13-probe-name.md)
+- [checkouts-2, checkouts-4, checkouts-8, ffiles-2. Files in a submodule's directory survive, vanish or land](bug-checkouts-2-submodule-directories.md)
+- [checkouts-3, checkouts-7. A spare keeps stale files](bug-checkouts-3-stale-spare.md)
+- [checkouts-5, checkouts-10. A summarized plan misses a symlink, or takes an error for absence](bug-checkouts-5-replaced-directory.md)
+- [checkouts-6, ffiles-1. A checkout deletes what a process wrote into the spare](bug-checkouts-6-write-in-spare.md)
+- [checkouts-9. A copy of a killed checkout takes the exchange for done](bug-checkouts-9-copied-exchange.md)
+- [clients-1, clients-14, adoption-13. A resolved cherry-pick loses files, its message and its author](bug-clients-1-cherry-pick-merge.md)
+- [clients-12. After a restore loses an ignore rule, the ignored file lands](bug-clients-12-lost-ignore-rule.md)
+- [clients-13. An attached pattern loses its `=`, and `grep -h` exits 0](bug-clients-13-attached-values.md)
+- [clients-2, clients-10, clients-15. A submodule's directory hides a move or an edit](bug-clients-2-moved-submodule.md)
+- [clients-3, clients-9. `update` misses conflicts that a rebase finds](bug-clients-3-update-misses-conflicts.md)
+- [clients-4, flate-1. A new ignore rule silently drops an added file](bug-clients-4-new-ignore-rule.md)
+- [clients-5, clients-8. After a restore, `update --merge` keeps only a part of a lost change](bug-clients-5-lost-base.md)
+- [clients-6. A commit that a push has landed gets an open draft](bug-clients-6-pushed-commit-lands-twice.md)
+- [clients-7. The retry of a cherry-pick lists a second draft](bug-clients-7-cherry-pick-rerun.md)
+- [consensus-1. One upload over a slow link stops every land](bug-consensus-1-slow-uplink.md)
+- [consensus-2. A leader that nobody can connect to keeps leading](bug-consensus-2-unreachable-leader.md)
+- [consensus-3. A store that restarts after a failed handover never passes the gate](bug-consensus-3-restarted-candidate.md)
+- [core-1. A cache serves a release branch without an acknowledged land](bug-core-1-stale-branch.md)
+- [core-2, core-3. A land is decided across a change of leader](bug-core-2-land-across-terms.md)
+- [core-4. A leader that stops hands over to a full store](bug-core-4-unfit-successor.md)
+- [D10. A host that loses two region caches learns a revocation after 10 s](bug-d10-host-loses-two-upstreams.md)
+- [drafts-1, drafts-3. A racing land or a revert lands the file that a squash omitted](bug-drafts-1-squash-race-and-revert.md)
+- [drafts-11. A second revert replaces the amended one](bug-drafts-11-second-revert.md)
+- [drafts-2, drafts-15, drafts-9, review_leads-10, and the foreign rebase of access-21. A change leaves its target](bug-drafts-2-moved-change-lands-on-main.md)
+- [drafts-4, adoption-1, adoption-14, drafts-10, drafts-14. A branch's change becomes one for main](bug-drafts-4-branch-lost-on-the-way.md)
+- [drafts-5, fdrafts-3. A land on a branch counts as one on main](bug-drafts-5-land-on-branch-counts-for-main.md)
+- [drafts-6. A rebase skips a required path that landed with a lower draft](bug-drafts-6-guard-skipped-in-lower-land.md)
+- [drafts-8, drafts-12. A rebase misses a revert, or the revert of one](bug-drafts-8-reverts-in-squashes.md)
+- [git_remote-1, leads-16. An import from a shallow clone makes every clone stale](bug-git_remote-1-shallow-import.md)
+- [git_remote-12, adoption-12, git_remote-11, git_remote-18. A commit that was imported twice is taken for the wrong changeset](bug-git_remote-12-commit-with-two-imports.md)
+- [git_remote-14, git_remote-15, leads-13. An import refuses a branch that it should accept](bug-git_remote-14-import-of-a-mirror.md)
+- [git_remote-17. `git-remote-piton` ignores the second URL](bug-git_remote-17-second-url.md)
+- [git_remote-2, public_reports-5, adoption-6, git_remote-7. One name permanently breaks Git for everyone](bug-git_remote-2-shadowing-names.md)
+- [git_remote-5, adoption-5. `git push --delete` through a host's socket hangs](bug-git_remote-5-deletion-hangs.md)
+- [git_remote-6. A blobless checkout waits for its own memory](bug-git_remote-6-wait-for-own-memory.md)
+- [git_remote-8, leads-10, leads-11. An import ignores a rewound branch or a changed tag, or renames a tag](bug-git_remote-8-changed-refs.md)
+- [leads-1, git_remote-10, git_remote-9. A push and its drafts disagree](bug-leads-1-rejected-push-lands-in-part.md)
+- [leads-17. `--clean --in-place` saves an edit that has a hard link](bug-leads-17-hard-linked-edit.md)
+- [leads-2, checkouts-11. An edit that changes no time is invisible](bug-leads-2-edit-without-time.md)
+- [leads-4, review_leads-3, review_leads-4, review_leads-14. A cache without the current policy serves anyway](bug-leads-4-cache-without-a-policy.md)
+- [leads-5. A full disk leaves a part of the new files](bug-leads-5-full-disk-behind-substitute.md)
+- [leads-9. A checkout hides the conflicts of a rebase](bug-leads-9-checkout-during-rebase.md)
+- [mounts-1, mounts-2. Masks and volumes in a mount are invisible](bug-mounts-1-mount-points.md)
+- [mounts-10, mounts-11. A stalled helper or one write error disables mounts](bug-mounts-10-stalled-helper.md)
+- [mounts-12. In a draft's mount, `land --resolved` cannot keep the draft's side](bug-mounts-12-resolved-conflict.md)
+- [mounts-13. A host's pause of 17 s fails reads](bug-mounts-13-paused-host.md)
+- [mounts-14. `.piton/mount` ignores `noexec`](bug-mounts-14-view-noexec.md)
+- [mounts-15. Named large files are not fetched ahead](bug-mounts-15-large-files.md)
+- [mounts-3, mounts-4, mounts-5, review_leads-9. After a reboot a job gets other edits, or loses its own](bug-mounts-3-saved-mount-identity.md)
+- [mounts-6, mounts-7. A mount needs another job's changeset](bug-mounts-6-lower-layers.md)
+- [mounts-8. A power failure damages a mount's state](bug-mounts-8-power-failure.md)
+- [mounts-9. A mount whose base a restore lost cannot keep its edits (not fixed)](bug-mounts-9-lost-base.md)
+- [operator-1, operator-2. After a recovery from a minority, caches keep what main has lost](bug-operator-1-caches-keep-lost-entries.md)
+- [operator-10. After a land has raced a squash, no later backup can be restored](bug-operator-10-unrestorable-after-race.md)
+- [operator-4. After the bucket's mount was absent, the bucket has a gap and the lag reads 0](bug-operator-4-absent-mount.md)
+- [operator-8. After a drill, a restore drops a rule that no history removed](bug-operator-8-drill-drops-rule.md)
+- [operator_tools-2 and other reports that were not true](bug-operator_tools-2-reports-of-the-tools.md)
+- [operator_tools-7. Without a leader, `store list` hangs for 128 s](bug-operator_tools-7-retries-in-extra-timeout.md)
+- [public_reports-1, adoption-2. A rebase in a view restores deleted files](bug-public_reports-1-rebase-in-view.md)
+- [public_reports-13. `--shallow-exclude` refuses an annotated tag](bug-public_reports-13-shallow-exclude.md)
+- [public_reports-2, git_remote-3. A push in a view of a branch lands on main](bug-public_reports-2-view-of-branch-pushes-to-main.md)
+- [public_reports-3, public_reports-4, adoption-4, leads-6. MCP's edits damage files](bug-public_reports-3-mcp-edits.md)
+- [public_reports-6. A mount's constant modification time runs stale bytecode](bug-public_reports-6-constant-time.md)
+- [public_reports-8, assumptions-10. `piton mcp` never answers an early request or a batch](bug-public_reports-8-mcp-handshake.md)
+- [R11. An overloaded host neither serves nor refuses a large job](bug-r11-unbounded-wait-of-large-jobs.md)
+- [R2. A thread dump crashes a busy store](bug-r2-thread-dump-crashes-store.md)
+- [read_limits-1. A node at its limit of processes stops serving, and stays ready](bug-read_limits-1-thread-limit.md)
+- [read_limits-11. A moment without a free descriptor deletes cached data](bug-read_limits-11-descriptor-limit.md)
+- [read_limits-2. Responses that wait crash a host](bug-read_limits-2-memory-of-waiting-responses.md)
+- [read_limits-4. Concurrent checkouts of large files crash a host](bug-read_limits-4-large-files.md)
+- [read_limits-5. Many paths in a wide directory crash a host](bug-read_limits-5-paths-of-a-miss.md)
+- [read_limits-6. A hosted `show` that resumes prints a damaged patch](bug-read_limits-6-resumed-output.md)
+- [read_limits-9. A steady slow reader is disconnected](bug-read_limits-9-slow-reader.md)
+- [recorded-1, review_leads-5. A delayed change of the policy undoes a later one](bug-recorded-1-repeated-policy-change.md)
+- [recorded-2, recorded-3, leads-3. A store takes its own clock for the majority's](bug-recorded-2-unconfirmed-clock.md)
+- [recorded-4. In an outage, a query fails only after up to 30 s](bug-recorded-4-timeout-without-progress.md)
+- [recorded-5, recorded-6, access-18, access-24. A redaction fails requests that do not need the blob](bug-recorded-6-redaction-fails-unrelated-requests.md)
+- [recorded-7. A mount whose base has a redacted file cannot update](bug-recorded-7-update-of-a-mount.md)
+- [review_leads-1, drafts-7, fdrafts-5. After a squash or an amendment reuses a path, a merge edits the wrong file](bug-review_leads-1-replaced-file.md)
+- [review_leads-13, ffiles-4, flate-2. A repeated `unmount` fails](bug-review_leads-13-repeated-unmount.md)
+- [review_leads-2, review_leads-6, drafts-13, and the sibling of a reverted squash. An old draft can still land](bug-review_leads-2-old-draft-stays-landable.md)
+- [review_leads-7, R67. Trust rules or old ids fill the policy](bug-review_leads-7-full-policy.md)
+- [search-1. One `log -G` stalls a host](bug-search-1-quadratic-searches.md)
+- [search-2. While main moves, `diff main~2 main~1` is empty or wrong](bug-search-2-two-reads-of-main.md)
+- [search-3. Concurrent `show` jobs crash a host](bug-search-3-memory-of-patches.md)
+- [search-5. Two blames on a long branch never complete](bug-search-5-blames-on-a-branch.md)
+- [search-6, leads-7. In a pause of the stores, `git:COMMIT` names a changeset off main](bug-search-6-commit-in-an-outage.md)
+- [search-7, R65. Cache damage that passes the checksum fails reads for good](bug-search-7-damaged-blob.md)
+- [search-8, public_reports-12, clients-11. A query fails, or finds nothing, for valid input](bug-search-8-many-paths-and-globs.md)
+- [search-9. `log --grep` matches across lines](bug-search-9-log-grep-lines.md)
+- [storage-1. Deep paths end every store when it seals](bug-storage-1-deep-paths-in-sealing.md)
+- [storage-2. Drafts or branches on evicted revisions fill every disk](bug-storage-2-copies-fill-the-disk.md)
+- [storage-3 and other faults of the bucket's upkeep](bug-storage-3-lag-and-upkeep-of-the-bucket.md)
+- [storage-5, store_leads-11. With the bucket down, some reads at a tip fail](bug-storage-5-tips-that-need-the-bucket.md)
+- [storage-7 and other faults in what a restore chooses](bug-storage-7-restore-chooses-wrongly.md)
+- [store_leads-1, store_leads-2. After a recovery from a minority, a restore returns what main had lost](bug-store_leads-1-bucket-keeps-lost-entries.md)
+- [store_leads-12, R3, R43, R5. Damage on every store stops main, although each object has a copy](bug-store_leads-12-every-store-damaged.md)
+- [store_leads-3, store_leads-4, store_leads-5, store_leads-7. Sealing stops, and the disk fills](bug-store_leads-3-sealing-stops.md)
+- [store_leads-8. Lands on a branch make lands on main fail](bug-store_leads-8-branch-lands-hold-permits.md)
+- [W55 in a mount. A directory that moves to an ignored path lands as a deletion](bug-w55-moved-directory-in-mount.md)
+- [write_limits-1. Drafts in a wide directory end every store](bug-write_limits-1-wide-directory-git-ids.md)
+- [write_limits-2. A burst of drafts exhausts the leader's heap](bug-write_limits-2-trees-of-drafts.md)
+- [write_limits-3. A restarted follower never catches up under uploads](bug-write_limits-3-repeated-snapshots.md)
+- [write_limits-4. The land of a stack of large drafts gets a false "no quorum"](bug-write_limits-4-round-trips-of-a-stack.md)
