@@ -211,6 +211,11 @@ class TokenExchangeTest {
                 Thread::startVirtualThread))
         .toList()
         .forEach(CompletableFuture::join);
+    // Concurrent requests share a download even without the limit.
+    for (int index = 20; index < 23; index++) {
+      assertRefusal(
+          issuer.issueToken(GITLAB_CLAIMS, otherKey, "key-" + index), "no valid signature");
+    }
     // Two requests for each download, and at most one download in 5 s.
     assertThat((long) issuer.getRequestCount())
         .isLessThanOrEqualTo(
