@@ -657,3 +657,4 @@ One file for each bug: who found it, its cause, the fix, what that cost, and its
 - [write_limits-2. A burst of drafts exhausts the leader's heap](bug-write_limits-2-trees-of-drafts.md)
 - [write_limits-3. A restarted follower never catches up under uploads](bug-write_limits-3-repeated-snapshots.md)
 - [write_limits-4. The land of a stack of large drafts gets a false "no quorum"](bug-write_limits-4-round-trips-of-a-stack.md)
+- [`store add` can skip the check of a new voter's release](bug-release-check-of-a-new-voter.md)

@@ -42,6 +42,9 @@ final class Administration {
   /** How long a new voter may take to respond. Its catch-up has no timeout. */
   private static final Duration CONTACT_TIMEOUT = Duration.ofSeconds(10);
 
+  /** How long failed probes of a new voter's release are repeated. */
+  private static final Duration RELEASE_TIMEOUT = Duration.ofMillis(500);
+
   private interface Operation {
     void run() throws IOException, InterruptedException;
   }
@@ -219,15 +222,31 @@ final class Administration {
   }
 
   /** A store that starts later than this check stops at the log instead, and fails its catch-up. */
-  private void checkRelease(String nodeId) {
+  private void checkRelease(String nodeId) throws InterruptedException {
     int minRelease = raftNode.getMinPeerRelease();
-    int release =
-        prober.apply(nodeId).thenApply(PeerState::release).exceptionally(_ -> minRelease).join();
+    int release = probeRelease(nodeId).orElse(minRelease);
     if (release < minRelease) {
       throw new ConsensusException(
           Reason.INVALID_REQUEST,
           "nodeId=%s runs release 0.%d.0, but cluster_version=%d; upgrade it first"
               .formatted(nodeId, release, minRelease));
+    }
+  }
+
+  /** A connection that failed just before the store started also fails the next calls. */
+  private Optional<Integer> probeRelease(String nodeId) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    while (true) {
+      Optional<Integer> release =
+          prober
+              .apply(nodeId)
+              .thenApply(state -> Optional.of(state.release()))
+              .exceptionally(_ -> Optional.empty())
+              .join();
+      if (release.isPresent() || hasElapsed(startNanos, RELEASE_TIMEOUT)) {
+        return release;
+      }
+      Thread.sleep(POLL_INTERVAL);
     }
   }
 
